@@ -11,6 +11,9 @@ constexpr Duration kMoveKeyframeTimeout = 300ms;
 constexpr Duration kImpairedFleetSilenceTimeout = 1450ms;
 // Two lone stalls, and the delay after which a standby's probes notice a stall that all streams share.
 constexpr Duration kMinExcessStallDuration = 2 * kMaxLoneStall + 100ms;
+// The search that a silence starts has usually reached another gateway by then. It is less than
+// kMinExcessStallDuration by more than a probe interval.
+constexpr Duration kMinOutageDuration = 2 * kMaxLoneStall;
 // How long a restarted desktop waits for the client's copy of the path estimate before it activates a gateway without
 // it.
 constexpr Duration kPathWaitTimeout = 500ms;
@@ -195,6 +198,7 @@ void EpochController::update_connections(Timestamp now) {
   if (primary_ != nullptr) {
     is_gateway_fault_excluded_ = primary_->get_echoes().is_silent() && (is_gateway_fault_excluded_ || is_isolated());
   }
+  track_outage(now);
   const auto is_failed_standby = [this](const DesktopSideConnection& connection) {
     return &connection != primary_ && connection.is_established() && connection.get_echoes().is_silent();
   };
@@ -254,6 +258,13 @@ bool EpochController::is_isolated() const {
           primary_->get_echoes().get_unanswered_time() >= kIsolationTimeout);
 }
 
+void EpochController::track_outage(Timestamp now) {
+  if (is_in_outage_) outage_end_time_ = now;
+  const Duration unanswered_time = primary_ != nullptr ? primary_->get_echoes().get_unanswered_time() : 0ns;
+  is_in_outage_ = unanswered_time >= kMinOutageDuration &&
+                  (is_in_outage_ || connections_.find_connection(&DesktopSideConnection::is_responsive) == nullptr);
+}
+
 bool EpochController::is_better_than_primary(const DesktopSideConnection& connection, Timestamp now) const {
   if (&connection == primary_ || placement_.is_impaired(connection, now)) return false;
   if (!primary_->needs_probes(now)) return true;
@@ -276,8 +287,10 @@ bool EpochController::needs_new_stream(Timestamp now) const {
 }
 
 bool EpochController::is_primary_stalling(Timestamp now) const {
-  const auto sum_stalls = [now](const DesktopSideConnection& connection) {
-    return connection.get_echoes().summarize_stalls(kHealthWindow, now).total;
+  // A standby that connected after an outage has no record of it.
+  const Duration window = now - std::max(now - kHealthWindow, outage_end_time_);
+  const auto sum_stalls = [&](const DesktopSideConnection& connection) {
+    return connection.get_echoes().summarize_stalls(window, now).total;
   };
   const Duration margin = sum_stalls(*primary_) - kMinExcessStallDuration;
   return margin >= 0ns && connections_.find_connection([&](const DesktopSideConnection& connection) {

@@ -81,6 +81,8 @@ class EpochController {
   [[nodiscard]] bool is_primary_stalling(Timestamp now) const;
   /// Returns whether the primary's silence is shared by every gateway, as in an outage of the desktop's own link.
   [[nodiscard]] bool is_isolated() const;
+  /// Updates `outage_end_time_`: the end of the primary's latest long silence during which no gateway answered.
+  void track_outage(Timestamp now);
   /// Reports whether the gateways that answer are all full or draining, and returns whether any of those is full.
   bool update_refusal(bool lacks_slot, Timestamp now);
   /// Returns why the session needs another primary, if it does.
@@ -101,6 +103,8 @@ class EpochController {
   Epoch epoch_ = 0;
   MoveCause move_cause_;
   bool is_gateway_fault_excluded_ = false;  // The primary's silence or close does not show that it has failed.
+  bool is_in_outage_ = false;
+  Timestamp outage_end_time_ = Timestamp::min();
   /// Set from the primary's loss of its client until its next message, which shows whether it is stopping.
   std::optional<Timestamp> disconnect_deadline_;
   std::optional<PendingMove> pending_move_;

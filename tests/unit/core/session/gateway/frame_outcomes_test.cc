@@ -449,23 +449,6 @@ TEST_F(FrameOutcomesTest, StoppingGatewayCausesDrain) {
   EXPECT_THAT(list_reasons(), IsSubsetOf({"session_moved"}));
 }
 
-/// journal/leads-final-tests.md has the cause.
-TEST_F(FrameOutcomesTest, KnownBugDesktopOutageJustAfterFailoverBlamesHealthyGateway) {
-  fleet_.desktop_delay = 2ms;
-  start_session();
-  const GatewayId failed_id = get_primary();
-  fleet_.set_gateway_cut(failed_id, true);
-  const SessionEvent& event = get_desktop().last_event;
-  for (int step = 0; step < 200 && (get_primary() == failed_id || event.state != SessionState::active); ++step) {
-    fleet_.run_for(10ms);
-  }
-  ASSERT_EQ(event.cause, "gateway_silent");
-  run_fault(get_desktop().is_link_down, 1s);
-  fleet_.run_for(4s);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(event.cause, "gateway_degraded"), "gateway_degraded");
-}
-
 TEST_F(FrameOutcomesTest, ClientThatReturnsDuringTheDesktopsCloseGetsEveryOutcome) {
   start_session();
   get_client().is_link_down = true;
