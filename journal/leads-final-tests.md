@@ -6,9 +6,9 @@
 
 | Lead | Result |
 | --- | --- |
-| `round_trip_ms` was 30 to 66 on a 10 ms link, on a shared core | Not examined. |
+| `round_trip_ms` was 30 to 66 on a 10 ms link, on a shared core | [A fault of the test's router](round-trip-behind-shared-queue.md). |
 | On a saturated core, datagrams left up to 287 ms after capture | **Open.** The suspected cause is real: see [below](#a-standing-upstream-queue). That it caused this record is not shown. |
-| A session left a healthy gateway as `gateway_degraded`, after its desktop's own outage | **Open**, and reproduced on the virtual clock: see [below](#an-outage-just-after-a-failover). |
+| A session left a healthy gateway as `gateway_degraded`, after its desktop's own outage | [Fixed](bug-outage-after-failover-blames-gateway.md). |
 | After a pause of 12 s, a desktop raises the epoch up to three times | Not reproduced: the epoch rose once in one run on the virtual clock. |
 | A session stays down if its client reaches none of nine top-ranked gateways | Not examined apart from [the same bug with four](bug-ends-never-meet.md). |
 | Two configured addresses of one gateway make a client loop | Not examined apart from [the seed's loop](bug-seed-dial-cancels-reconnection.md), whose fix compares no addresses. |
@@ -22,14 +22,6 @@
 - **No fix was tried.** The echoes equal those of a distant gateway. Without that half, a distant desktop's frames would expire early.
   The handshake's round trip could bound it, unless the handshake was slow too.
 - **Test:** `DesktopSessionTest.KnownBugUpstreamQueueFromTheFirstEchoPostdatesCaptureTime`.
-
-### An outage just after a failover
-
-- **Symptom:** The desktop's link fails for 1 or 1.4 s, at once after a failover from a silent gateway. The session then moves again, as `gateway_degraded`, whose frames are `gateway_failed`.
-  It stayed in the 40 other cases: after a reset, in an outage of 0.7 s, or in one that began at least 0.3 s later.
-- **Cause, by reading:** `is_primary_stalling` compares the primary's stalls with the standbys'. A standby that connects only after the outage has recorded none.
-- **No fix was tried.** Ignoring new standbys would keep a session on a stalling gateway after each failover. A slow dial could count as a stall.
-- **Test:** `FrameOutcomesTest.KnownBugDesktopOutageJustAfterFailoverBlamesHealthyGateway`.
 
 ## The test of the core
 

@@ -423,7 +423,12 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   void queue_failure_report(ClientSideConnection& carrier, Timestamp now) {
     const FailureReport report{replacer_.list_failed_connections(now), path_};
-    if (!report.connection_ids.empty()) carrier.queue_peer_message(PeerChannel::control, report);
+    if (report.connection_ids.empty()) return;
+    ByteVector payload;
+    encode_value(ClientToDesktop{report}, payload);
+    if (primary_ != nullptr && primary_->is_tunnelled() && primary_->has_stream())
+      encode_value(OpenTunnel{primary_->get_connection_id()}, payload);
+    carrier.queue_message(PeerMessage{PeerChannel::control, payload});
   }
 
   /// A peer message may fill a datagram, so a due record goes in a datagram of its own.

@@ -158,8 +158,9 @@ LossReason ClientSideConnection::explain_missing_frame(FrameIndex index, Timesta
   if (get_phase() == ConnectionPhase::finished && !is_drained()) {
     if (get_received_close_reason() == CloseReason::replaced) return LossReason::client_restarted;
     if (final_sent_) return LossReason::session_closed;
-    // Silence alone may be an outage of the client's own link.
-    return has_stream() && !has_failed(now) ? LossReason::connection_lost : LossReason::gateway_failed;
+    // Silence alone may be an outage of the client's own link, and a tunnel's a fault of its stream.
+    return has_stream() && (is_tunnelled() || !has_failed(now)) ? LossReason::connection_lost
+                                                                : LossReason::gateway_failed;
   }
   if (const std::optional<LossReason> reason = receiver_->explain_partial_frame(index)) return *reason;
   return overflow_time_ > now - read_delay_ - kOverflowAttributionTime ? LossReason::client_socket_overflow

@@ -196,7 +196,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   [[nodiscard]] InputStreamId get_input_stream_id() const override { return input_.get_stream_id(); }
 
   void handle_peer_message(const DesktopSideConnection& connection, const PeerMessage& peer_message, Timestamp now) {
-    const auto message = Decoder(peer_message.payload).decode_value<ClientToDesktop>();
+    Decoder decoder(peer_message.payload);
+    const auto message = decoder.decode_value<ClientToDesktop>();
     if (!message || !connection.is_established()) return;
     std::visit(Overloaded{[&](const KeyShare& share) {
                             handle_key_share(share, now);
@@ -205,7 +206,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
                           [&](const SealedMessage& sealed) { handle_sealed_message(connection, sealed, now); },
                           [&](const FailureReport& report) {
                             if (epoch_ == 0) path_.restore_copy(report.path);
-                            epochs_.handle_failure_report(report, now);
+                            epochs_.handle_failure_report(report, decoder.decode_value<OpenTunnel>(), now);
                           },
                           [&](const ClientEnd& end) { handle_client_end(end); },
                           [&](const InterruptedFrames& frames) {

@@ -150,7 +150,9 @@ void EpochController::handle_final_checkpoint(DesktopSideConnection& connection,
   }
 }
 
-void EpochController::handle_failure_report(const FailureReport& report, Timestamp now) {
+void EpochController::handle_failure_report(const FailureReport& report, std::optional<OpenTunnel> tunnel,
+                                            Timestamp now) {
+  is_tunnel_open_ = tunnel && tunnel->connection_id == active_connection_id_;
   for (DesktopSideConnection& connection : connections_) connection.handle_failure_report(report, now);
   // Only the client that had the connection can report it, so no restarted client is about to return there.
   if (primary_ == nullptr && std::ranges::count(report.connection_ids, active_connection_id_) > 0 && epoch_ > 0) {
@@ -354,6 +356,8 @@ void EpochController::move_session(DesktopSideConnection& destination, MoveCause
       return;
     }
     if (cause == MoveCause::client_report && !primary_->is_reported_failed(now)) return;
+    if (cause == MoveCause::client_report && is_tunnel_open_ && primary_->is_responsive())
+      is_gateway_fault_excluded_ = true;
     connections_.record_failure(*primary_);
     primary_->start_close(CloseReason::session_moved, now);
     end_epoch(cause, now);

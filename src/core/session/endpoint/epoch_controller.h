@@ -36,7 +36,7 @@ class EpochController {
 
   /// Ignores the messages that do not concern the choice of a gateway or the ledger.
   void handle_gateway_message(DesktopSideConnection& connection, const GatewayToDesktop& message, Timestamp now);
-  void handle_failure_report(const FailureReport& report, Timestamp now);
+  void handle_failure_report(const FailureReport& report, std::optional<OpenTunnel> tunnel, Timestamp now);
   void handle_client_end(std::uint64_t instance_id);
   void handle_client_replacement(std::uint64_t instance_id, Timestamp now);
   /// Call before a keyframe is sent. It completes a planned move that was waiting for one.
@@ -110,6 +110,7 @@ class EpochController {
   std::optional<PendingMove> pending_move_;
   std::optional<Timestamp> keyframe_deadline_;  // Set while a planned move waits for its keyframe.
   ConnectionId active_connection_id_ = 0;
+  bool is_tunnel_open_ = false;  // The latest FailureReport had an OpenTunnel for `active_connection_id_`.
   std::optional<ClientInstance> client_;
   std::vector<std::uint64_t> replaced_client_ids_;
   std::optional<Timestamp> replacement_time_;

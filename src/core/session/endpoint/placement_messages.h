@@ -27,4 +27,10 @@ struct FailureReport {
   PathEstimate path;  // The last one that a desktop sent, which a restarted desktop needs.
 };
 
+/// Follows a FailureReport in its payload if the client's primary is a tunnel whose stream is still open. Its silence
+/// may be a fault of that stream alone, such as an MTU black hole. Release 0.2.0 ignores it.
+struct OpenTunnel {
+  ConnectionId connection_id = 0;
+};
+
 }  // namespace vuora

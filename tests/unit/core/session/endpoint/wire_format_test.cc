@@ -98,6 +98,7 @@ TEST(WireFormatTest, MatchesFixtureOfItsVersion) {
   listing.add_messages<FrameDescriptor>("FrameDescriptor");
   listing.add_messages<DeferredMessage>("DeferredMessage");
   listing.add_messages<DesktopStart>("DesktopStart");
+  listing.add_messages<OpenTunnel>("OpenTunnel");
   listing.add_messages<KeyFingerprints>("KeyFingerprints");
   listing.add_messages<Feedback>("Feedback");
   std::ostringstream fixture;

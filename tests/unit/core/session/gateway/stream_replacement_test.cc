@@ -195,10 +195,13 @@ TEST(DistantTunnelTest, RedialsInTimeForHandshakeBeforeTheFailureReport) {
   EXPECT_GT(client.get_connection_count(), connection_count);
 }
 
-// Until the new stream's handshake completes, an MTU black hole looks like a failed gateway.
-TEST(DistantTunnelTest, KnownBugStalledStreamBlamesItsGatewayIfTheHandshakeOutlastsTheFailureReport) {
+/// The parameter is the client's one-way delay in milliseconds.
+using SlowTunnelHandshakeTest = testing::TestWithParam<int>;
+
+// Until the new stream's handshake completes, an MTU black hole looks like a failed gateway to the client.
+TEST_P(SlowTunnelHandshakeTest, StalledStreamBlamesNoGatewayIfTheHandshakeOutlastsTheFailureReport) {
   TestFleet fleet(2);
-  fleet.client_delay = 250ms;
+  fleet.client_delay = GetParam() * 1ms;
   const FleetDesktop& desktop = fleet.start_desktop();
   FleetClient& client = fleet.start_client();
   client.is_tunnelled = true;
@@ -210,10 +213,27 @@ TEST(DistantTunnelTest, KnownBugStalledStreamBlamesItsGatewayIfTheHandshakeOutla
   fleet.run_for(4 * fleet.client_delay);  // TCP and TLS.
   client.unreachable_gateway_id.reset();
   fleet.run_for(5s);
-  const std::uint64_t failed_count = client.session->get_statistics().lost_frame_counts[LossReason::gateway_failed];
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
+  for (const SessionStatistics& statistics : {client.session->get_statistics(), desktop.session->get_statistics()}) {
+    EXPECT_EQ(statistics.lost_frame_counts[LossReason::gateway_failed], 0);
+    EXPECT_GT(statistics.lost_frame_counts[LossReason::connection_lost], 0);
+  }
 }
+
+TEST_P(SlowTunnelHandshakeTest, GatewayThatIsSilentTowardsBothEndsHasFailed) {
+  TestFleet fleet(2);
+  fleet.client_delay = GetParam() * 1ms;
+  const FleetDesktop& desktop = fleet.start_desktop();
+  FleetClient& client = fleet.start_client();
+  client.is_tunnelled = true;
+  fleet.run_for(8s);
+  fleet.set_gateway_cut(desktop.last_event.gateway_id, true);
+  fleet.run_for(3s);
+
+  EXPECT_GT(client.session->get_statistics().lost_frame_counts[LossReason::gateway_failed], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SlowTunnelHandshakeTest, testing::Values(150, 200, 250));
 
 class LastSlotTest : public testing::Test {
  protected:

@@ -1,0 +1,12 @@
+# A desktop's outage just after a failover moved its session as `gateway_degraded`
+
+- **Found by:** An independent check of a recorded load.
+- **Symptom:** The desktop's link failed for 0.8 to 1.4 s, at once after a failover. The session then left a healthy gateway, and
+  its frames were `gateway_failed`.
+- **Cause:** `is_primary_stalling` compares the primary's stalls with the standbys'. A standby that connects only after the outage
+  has recorded none.
+- **Fix:** A silence of 0.6 s in which no gateway answers is an outage of the desktop, and only later stalls are compared.
+- **Rejected:** Ignoring new standbys would keep a session on a stalling gateway after each failover.
+- **Cost:** A desktop that needs over 80 ms to connect to another gateway, and has no standby, takes the primary's first such stall
+  for an outage.
+- **Test:** `MissingStandbyTest`.
