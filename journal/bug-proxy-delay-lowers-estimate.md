@@ -13,5 +13,5 @@
 Each row is one run, on a busy host whose default is BBR. A proxy host with CUBIC was not tested.
 
 - **Fix:** None. Neither end can set the proxy's socket options, and the gateway does not know the proxy's segment size.
-- **Test:** None. Models of Nagle's algorithm in `TestPath`, by frames, datagrams and segments, kept the rate over 6.5 Mbps, so they
-  lack part of the cause, such as BBR's pacing or delayed acknowledgments. A real run takes 40 s and depends on the host.
+- **Test:** `KnownRateLimitsTest.KnownBugProxyWithNaglesAlgorithmLowersEstimate` models the proxy's socket, and gives 1.9 Mbps against
+  8.0 without the algorithm. It has the real case's audio and download: video alone kept 7.0 Mbps, as earlier models had.

@@ -10,7 +10,7 @@ reproduced or traced:
 | 64 input messages arrived about 7.4 s after their submission, although input expires after 5 s. | Difficult links; a gray failure, then a restart of the fleet |
 | Two sessions' last channel bytes had not arrived when a close gave up after 3 s. Whether their senders were told was not checked. | Difficult links, after two drains |
 | Pictures resumed up to about 2.5 s late, and a few frames missed their deadline or had a wrong age. | Difficult links; a restart of the fleet during a drain |
-| `round_trip_ms` was 64 to 66 on a link of 10 ms. | Three records, as in [an earlier lead](leads-final-tests.md) |
+| `round_trip_ms` was 64 to 66 on a link of 10 ms. | Three records. Since traced to [the test's router](round-trip-behind-shared-queue.md). |
 | One row's `frame_record` was not `complete`, although no end had been killed. | Service and gateway faults |
 | An end reported `fleet_full` just after a kill or a restart in a fleet with one slot for each gateway. | Full fleet |
 | Calls failed while their session was closing, which may be the documented `VUORA_ERROR_CLOSED`. | Most records |

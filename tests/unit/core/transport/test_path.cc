@@ -101,7 +101,11 @@ void TestPath::send_burst(TrafficClass traffic_class) {
   for (std::size_t index = 0; index < count; ++index) {
     const ByteView bytes = burst.bytes.subspan(index * burst.segment_size, burst.segment_size);
     sent_datagrams.push_back({now, {bytes.begin(), bytes.end()}, burst.route});
-    forward_datagram(sent_datagrams.back());
+    if (conditions.intercept_datagram) {
+      conditions.intercept_datagram(sent_datagrams.back());
+    } else {
+      forward_datagram(sent_datagrams.back());
+    }
   }
 }
 

@@ -40,6 +40,8 @@ struct PathConditions {
   std::uint32_t socket_drop_count = 0;
   std::function<bool(const WireDatagram&)> should_drop;
   std::function<Duration(const WireDatagram&)> get_extra_delay;
+  /// If set, it receives the gateway's datagrams in place of the link.
+  std::function<void(const WireDatagram&)> intercept_datagram;
   /// Returns how many datagrams of a burst the gateway's kernel accepts.
   std::function<std::size_t(std::size_t)> get_accepted_count;
 };
@@ -60,6 +62,8 @@ class TestPath final : PathSender::Observer, PathReceiver::Observer {
   /// Sends 60 frames per second.
   void stream_frames(std::size_t size, Duration duration);
   void advance_time(Duration duration);
+  /// Puts `datagram` on the link to the client.
+  void forward_datagram(WireDatagram& datagram);
   /// Runs for a frame deadline, and on until the client has covered every datagram.
   void drain_path();
   [[nodiscard]] Traffic get_confirmed_loss() const { return counters.confirmed.covered - counters.confirmed.received; }
@@ -96,7 +100,6 @@ class TestPath final : PathSender::Observer, PathReceiver::Observer {
   /// Returns when the next work is due.
   Timestamp run_due_work();
   void send_burst(TrafficClass traffic_class);
-  void forward_datagram(WireDatagram& datagram);
   bool draw_loss() { return std::bernoulli_distribution(conditions.loss_rate)(random_); }
 
   std::mt19937_64 random_;
