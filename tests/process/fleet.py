@@ -109,12 +109,16 @@ class Gateway:
         expected_code = -signal.SIGKILL if signal_number == signal.SIGKILL else 0
         assert self.process.wait(60) == expected_code, self.log_file.read_text()
 
+    def suspend_process(self):
+        """Returns once every thread has stopped. The others run on until the one that gets SIGSTOP is scheduled."""
+        self.process.send_signal(signal.SIGSTOP)
+        if self.process.returncode is None:
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
     @contextlib.contextmanager
     def pause_process(self):
-        """Enters once every thread has stopped."""
-        self.process.send_signal(signal.SIGSTOP)
         try:
-            os.waitpid(self.process.pid, os.WUNTRACED)
+            self.suspend_process()
             yield
         finally:
             self.process.send_signal(signal.SIGCONT)

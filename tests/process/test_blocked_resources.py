@@ -117,7 +117,7 @@ def test_drain_waits_for_a_paused_peer(fleet, open_session):
     session = open_session(gateways, 1)
     session.wait_for_frames()
     primary, peer = gateways[session.desktop.gateway_id], gateways[1 - session.desktop.gateway_id]
-    peer.process.send_signal(signal.SIGSTOP)
+    peer.suspend_process()
     primary.process.terminate()
     time.sleep(2)  # Exceeds the timeout of a call to the peer.
     primary.process.send_signal(signal.SIGHUP)
@@ -129,7 +129,7 @@ def test_drain_waits_for_a_paused_peer(fleet, open_session):
 
 def test_changes_do_not_queue_behind_a_silent_gateway(fleet):
     origin, other, silent = fleet.start_hosts(3)
-    silent.process.send_signal(signal.SIGSTOP)
+    silent.suspend_process()
     with concurrent.futures.ThreadPoolExecutor(100) as executor:
         requests = []
         for session_id in range(80):

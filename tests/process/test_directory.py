@@ -93,7 +93,7 @@ def test_watch_continues_without_a_listing_unless_the_history_is_gone(etcd, flee
     assert count_repeated_listings(gateway) == 0
 
     # The new cluster passes the gateway's last revision before the gateway notices the wipe.
-    gateway.process.send_signal(signal.SIGSTOP)
+    gateway.suspend_process()
     etcd.apply_action("wipe")
     etcd.apply_action("start")
     register_members(etcd, range(100, 200))
@@ -101,7 +101,7 @@ def test_watch_continues_without_a_listing_unless_the_history_is_gone(etcd, flee
     wait_for_ids(range(100, 200))
     assert count_repeated_listings(gateway) == 1
 
-    gateway.process.send_signal(signal.SIGSTOP)
+    gateway.suspend_process()
     etcd.apply_action("stop")
     etcd.apply_action("start")
     register_members(etcd, [200, 201])

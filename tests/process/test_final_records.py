@@ -52,7 +52,7 @@ def test_session_that_is_closed_without_a_standby_hands_its_record_to_another_ga
 
     standby = wait_until_on_quiet_host(find_only_standby)
     (other,) = set(gateways) - {primary, standby}
-    standby.process.send_signal(signal.SIGSTOP)
+    standby.suspend_process()
     other.call_api("POST", f"/v1/sessions/1/{action}")
     assert session.wait_for_close() == {"session_ended" if action == "end" else "session_revoked"}
     primary.stop_process(signal.SIGKILL)

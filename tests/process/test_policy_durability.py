@@ -271,7 +271,9 @@ def issue_token(gateway):
 @contextlib.contextmanager
 def pause_gateways(gateways):
     for gateway in gateways:
-        gateway.process.send_signal(signal.SIGSTOP)
+        gateway.process.send_signal(signal.SIGSTOP)  # Pauses them at the same time.
+    for gateway in gateways:
+        gateway.suspend_process()
     try:
         yield
     finally:
@@ -373,8 +375,7 @@ def test_emptied_policy_directory_is_reported_and_written_again(fleet):
     (gateway,) = fleet.start_gateways(1)
     revoke_session(gateway)
     directory = gateway.data_directory / "policy"
-    gateway.process.send_signal(signal.SIGSTOP)
-    os.waitpid(gateway.process.pid, os.WUNTRACED)
+    gateway.suspend_process()
     shutil.rmtree(directory)
     directory.touch()
     gateway.process.send_signal(signal.SIGCONT)
@@ -391,7 +392,7 @@ def test_isolated_gateway_keeps_its_sessions_and_admits_no_others(fleet, open_se
     running = open_session([isolated], 1)
     wait_for_resumption_tokens(running)
     for gateway in others:
-        gateway.process.send_signal(signal.SIGSTOP)
+        gateway.suspend_process()
     wait_until(lambda: not isolated.is_serving())
     assert request_renewal(isolated, tokens[0]["token"])[0] == 503
     new = open_session([isolated], tokens=tokens)

@@ -321,7 +321,6 @@ def test_gateway_that_resumes_from_a_pause_signs_no_token_without_the_changes_th
     headers = {"Authorization": "Bearer " + (paused.data_directory / "admin.token").read_text().strip()}
     connection = http.client.HTTPConnection(paused.settings["admin_bind"], timeout=60)
     with pause_gateways([paused]):
-        os.waitpid(paused.process.pid, os.WUNTRACED)
         origin.call_api("POST", "/v1/sessions/7/end")
         connection.request("POST", "/v1/tokens", '{"session_id": 7}', headers)
     token = json.load(connection.getresponse())[0]["token"]
