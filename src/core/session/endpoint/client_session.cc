@@ -378,6 +378,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     picture_.record_outcome(outcome, round_trip / 2, now);
     interruptions_.record_outcome(outcome);
     poll_interruption_report();
+    if (const auto request_index = sequencer_.take_ended_request(); request_index && primary_ != nullptr) {
+      primary_->send_reliable_message(KeyframeRequestEnd{*request_index});
+    }
     observer_.handle_frame_outcome(outcome, now);
     if (primary_ != nullptr && outcome.loss_reason != LossReason::encoder_skipped) save_record(*primary_);
   }

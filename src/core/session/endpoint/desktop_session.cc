@@ -154,9 +154,14 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   }
 
   bool request_move_keyframe(PayloadBytes max_budget, Timestamp now) override {
+    grant_keyframe(max_budget, now);
+    return true;
+  }
+
+  /// Gives the encoder a grant that no gateway has sent.
+  void grant_keyframe(PayloadBytes max_budget, Timestamp now) {
     const PayloadBytes budget = std::min(max_budget, rate_target_ * kMoveKeyframeDuration);
     handle_keyframe_grant(*primary_, {.byte_budget = std::max(budget, kMinKeyframeBudget)}, now);
-    return true;
   }
 
   void handle_client_change(Timestamp now) override {
@@ -217,6 +222,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
                           },
                           [&](const ClientReplaced& replaced) {
                             epochs_.handle_client_replacement(replaced.instance_id, now);
+                          },
+                          [&](const KeyframeRequestEnd& end) {
+                            if (&connection == primary_ && grant_index_ < end.request_index)
+                              grant_keyframe(kMaxFrameSize, now);
                           }},
                *message);
   }
@@ -244,7 +253,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       if (frames_.is_awaiting_position()) primary_->send_probe(now);
       return;
     }
-    grant_answer_ = {frames_.get_next_index()};
+    grant_index_ = frames_.get_next_index();
+    grant_answer_ = {grant_index_};
     grant_time_ = now;
     frames_.handle_keyframe_grant();
     epochs_.handle_keyframe_grant(now);
@@ -392,6 +402,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   int end_repeat_count_ = 0;
   std::optional<Timestamp> client_search_deadline_;
   std::optional<GrantAnswer> grant_answer_;  // For the newest grant, until the next keyframe.
+  FrameIndex grant_index_ = 0;               // The next index at that grant.
   Timestamp grant_time_;
   Timestamp keyframe_capture_time_ = Timestamp::min();
   PayloadRate rate_target_;

@@ -128,7 +128,7 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
     if (outcome.is_keyframe) keyframe_capture_time_ = now - age.total;
     if (outcome.is_keyframe && !outcome.loss_reason && follows_request) {
       has_shown_keyframe_ = true;
-      min_keyframe_capture_time_.reset();
+      if (std::exchange(min_keyframe_capture_time_, std::nullopt)) ended_request_index_ = request_index_;
     }
   } else {
     outcome.loss_reason = LossReason::reference_lost;

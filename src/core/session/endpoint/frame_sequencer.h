@@ -52,6 +52,10 @@ class FrameSequencer {
   /// The keyframes from `first_index` on answer a grant. They end a request that preceded that index's outcome,
   /// whatever their capture time.
   void record_grant(FrameIndex first_index) { granted_index_ = first_index; }
+  /// Returns the next index at the time of a request, once after a keyframe has ended that request.
+  [[nodiscard]] std::optional<FrameIndex> take_ended_request() {
+    return std::exchange(ended_request_index_, std::nullopt);
+  }
 
   void add_frame(ReceivedFrame frame, Timestamp now);
   void add_notice(const LossNotice& notice, Timestamp now);
@@ -88,6 +92,7 @@ class FrameSequencer {
   FrameIndex request_index_ = 0;                        // `next_index_` at that request.
   Timestamp keyframe_capture_time_ = Timestamp::min();  // Of the newest decoded one.
   std::optional<FrameIndex> granted_index_;
+  std::optional<FrameIndex> ended_request_index_;
   std::optional<FrameIndex> last_undecodable_index_;
   std::optional<FrameIndex> newest_late_index_;
 };

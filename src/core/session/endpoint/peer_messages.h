@@ -93,10 +93,15 @@ struct ClientReplaced {
   std::uint64_t instance_id = 0;
 };
 
+/// A keyframe has ended the client's request for one. If it was one monitor's own, the others still need a grant.
+struct KeyframeRequestEnd {
+  FrameIndex request_index = 0;  // The client's next index at the request.
+};
+
 // An end ignores an alternative that it does not know.
 using DesktopToClient =
     std::variant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate, GrantAnswer, FinalOutcomes>;
-using ClientToDesktop =
-    std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames, DesktopReplaced, ClientReplaced>;
+using ClientToDesktop = std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames,
+                                     DesktopReplaced, ClientReplaced, KeyframeRequestEnd>;
 
 }  // namespace vuora

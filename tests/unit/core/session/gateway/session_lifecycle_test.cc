@@ -289,6 +289,25 @@ TEST_F(SessionLifecycleTest, KeyframeInTransitDoesNotAnswerRequest) {
   EXPECT_EQ(desktop_.grants.size(), grant_count + 1);
 }
 
+TEST_F(SessionLifecycleTest, RequestGetsOneGrantWheneverOneMonitorSendsItsOwnKeyframe) {
+  fleet_.client_delay = 40ms;
+  const FleetClient& client = fleet_.start_client();
+  fleet_.run_for(2s);
+  desktop_.frame_sizes.clear();
+  for (Duration keyframe_delay = 5ms; keyframe_delay <= 65ms; keyframe_delay += 10ms) {
+    const std::size_t grant_count = desktop_.grants.size();
+    client.session->request_keyframe(fleet_.get_time());
+    fleet_.run_for(keyframe_delay);
+    desktop_.session->submit_frame({view_as_bytes("other monitor"), fleet_.get_time(), true}, fleet_.get_time());
+    for (int step = 0; step < 120; ++step) {
+      fleet_.run_for(10ms);
+      if (desktop_.answered_grant_count < desktop_.grants.size()) desktop_.submit_frame(1'000, fleet_.get_time());
+    }
+
+    EXPECT_EQ(desktop_.grants.size(), grant_count + 1) << "keyframe_delay " << keyframe_delay;
+  }
+}
+
 TEST_F(SessionLifecycleTest, LaterMonitorsPartOfPreviousAnswerDoesNotAnswerRequest) {
   fleet_.client_delay = 2ms;
   const FleetClient& client = fleet_.start_client();
