@@ -12,4 +12,7 @@ answers with `Close`, and accepts records for 5 s. The message's format is uncha
 
 **Cost.** None measured. A gateway with 0.2.0 takes that age for the oldest instance, and so still has the bug.
 
+**Remains.** An old client that has missed its replacement is an ordinary contender in that round trip. The successor dials again and wins
+(`KnownBugOldClientThatMissedItsReplacementDelaysItsSuccessor`).
+
 **Test.** `ClientReplacementTest.HandoverOfReplacedClientDoesNotDelayItsSuccessor`

@@ -282,6 +282,24 @@ TEST_F(StateFileTest, PredecessorsFileIsRemovedAfterTheActivationOrTheCloseOfIts
   }
 }
 
+// Windows has no links to a held file, whether or not a gateway admits the second instance.
+TEST_F(StateFileTest, KnownBugRestartWithoutLinksLacksTheChangesSinceASecondOpen) {
+  const MappedRegion predecessor = open_state_file(path_, kOwnSessionId);
+  RecordStore store(predecessor);
+  ASSERT_THAT(store.load_records(kOwnSessionId), testing::IsEmpty());
+  store.save_record(create_record(1));
+  const StateFileWriter second_instance(path_, kOwnSessionId);
+  ASSERT_TRUE(remove(get_held_file_path(path_)));
+  store.save_record(create_record(2));
+  FramePositionStore(kOwnSessionId, predecessor).save_frame(100, false);
+
+  const StateFileWriter restart(path_, kOwnSessionId);
+  const std::vector<EndpointRecord> records = RecordStore(restart.get_region()).load_records(kOwnSessionId);
+  const FrameIndex next_index = FramePositionStore(kOwnSessionId, restart.get_region()).get_next_index();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records, testing::ElementsAre(create_record(2))), "records");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next_index, 101), "next_index");
+}
+
 TEST_F(StateFileTest, CloseAfterARefusedOpenLeavesNoFile) {
   std::optional<StateFileWriter> predecessor(std::in_place, path_, kOwnSessionId);
   EXPECT_TRUE(StateFileWriter(path_, kOwnSessionId).was_file_held());
