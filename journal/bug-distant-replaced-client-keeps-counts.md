@@ -13,4 +13,7 @@ equal counts at round trips of 250 and 600 ms.
 
 **Cost.** An end that closes with unstored records and reaches no gateway waits five round trips longer.
 
+**Remains.** A replaced client that reaches no gateway during its close keeps its last counts in its state file
+(`KnownBugLedgerLacksLastFramesOfReplacedClientThatIsCutOffDuringItsClose`).
+
 **Test.** `Distant/ReplacedClientTest`

@@ -673,6 +673,23 @@ TEST_F(FrameOutcomesTest, LedgerHasLastFramesOfClientThatReturnsAfterItsReplacem
   EXPECT_EQ(lost_count, old_client.session->get_statistics().lost_frame_counts[LossReason::session_closed]);
 }
 
+// Its counts remain in its state file, which only a later client on that host hands over.
+TEST_F(FrameOutcomesTest, KnownBugLedgerLacksLastFramesOfReplacedClientThatIsCutOffDuringItsClose) {
+  fleet_.client_delay = 20ms;
+  start_session();
+  FleetClient& old_client = get_client();
+  fleet_.start_client();
+  for (int step = 0; step < 1'000 && !old_client.session->is_closing(); ++step) fleet_.run_for(1ms);
+  run_fault(old_client.is_link_down, 4s);
+  ASSERT_EQ(old_client.last_event.cause, "replaced");
+  std::uint64_t shown_count = 0;
+  for (const auto& [connection_id, record] : fleet_.merge_client_records()) {
+    if (record.identity.epoch <= 1) shown_count += record.shown_frame_count;
+  }
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown_count, old_client.session->get_statistics().frame_count), "shown_count");
+}
+
 /// The parameter is the client's one-way delay in milliseconds.
 class ReplacedClientTest : public FrameOutcomesTest, public testing::WithParamInterface<int> {};
 
