@@ -145,7 +145,9 @@ class AsioConnection final : public SocketConnection,
   void record_tunnel_request() {
     const Timestamp now = get_monotonic_time();
     request_time_ = std::min(request_time_, now);
-    if (now - request_time_ >= kMinOutageDuration && get_stream_silence() >= kMinOutageDuration) {
+    // After a pause of this process the stream is silent too, but every segment has been acknowledged.
+    if (now - request_time_ >= kMinOutageDuration && get_stream_silence() >= kMinOutageDuration &&
+        has_unacknowledged_segments(stream_->get_socket())) {
       has_lost_acknowledgments_ = true;
     }
   }

@@ -189,6 +189,20 @@ def test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls(network)
         assert len(set(client.list_activations()[activation_count - 1 :])) == 1
 
 
+def test_first_new_tunnel_has_small_segments_although_the_client_paused_after_mtu_fell(network):
+    network.start_gateways(1)
+    network.add_firewall_rule("udp dport 443 drop")
+    _, client = start_session(network)
+    network.add_firewall_rule("tcp dport 443 tcp option maxseg size > 536 counter")
+    network.add_firewall_rule("tcp sport 443 meta length > 576 drop", hook="input")
+    time.sleep(0.2)  # The client has an unanswered request, and has not dialled yet.
+    client.process.send_signal(signal.SIGSTOP)
+    time.sleep(0.7)
+    client.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: [size <= 536 for size in list_segment_sizes()] == [True])
+    assert "packets 0 " in run_program("nft", "list ruleset").stdout
+
+
 def test_tunnels_keep_full_segments_after_gateway_pauses(network):
     network.start_gateways(3)
     network.add_firewall_rule("udp dport 443 drop")
