@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::string_view kArchiveListName = "used_archives.v1";
 constexpr Duration kMigrationRetryInterval = 2s;
+constexpr Duration kQueryCheckTimeout = 2s;
 constexpr Duration kMarkerInterval = 1h;
 constexpr Duration kMarkerRetryInterval = 10s;
 /// While a copied archive has remaining gateways, for the list of peers and for that archive.
@@ -95,6 +96,14 @@ bool has_other_uploads(SqlArchive& target, const UsedArchive& source, Minute cop
                              [&](const NewestUpload& upload) { return has_upload(target, upload); });
 }
 
+/// Omits a segment id that a Decoder would refuse.
+std::vector<NewestUpload> read_decodable_uploads(SqlArchive& archive) {
+  std::vector<NewestUpload> uploads = archive.read_newest_uploads();
+  std::erase_if(uploads,
+                [](const NewestUpload& upload) { return upload.segment_id != clamp_entry_time(upload.segment_id); });
+  return uploads;
+}
+
 /// Adds what has_other_uploads needs to `used_archive`.
 void record_other_uploads(UsedArchive& used_archive, SqlArchive& archive, GatewayId local_id, WallTime now) {
   ProgressByGateway progress = archive.read_progress();
@@ -106,9 +115,8 @@ void record_other_uploads(UsedArchive& used_archive, SqlArchive& archive, Gatewa
       used_archive.active_runs.push_back({id, row.run_number});
     }
   }
-  for (const NewestUpload& upload : archive.read_newest_uploads()) {
-    const bool is_decodable = upload.segment_id == clamp_entry_time(upload.segment_id);
-    if (is_decodable && upload.uploader_id != local_id && !progress[upload.uploader_id].is_stopped) {
+  for (const NewestUpload& upload : read_decodable_uploads(archive)) {
+    if (upload.uploader_id != local_id && !progress[upload.uploader_id].is_stopped) {
       used_archive.newest_uploads.push_back(upload);
     }
   }
@@ -142,6 +150,93 @@ bool is_copy_needed(const UsedArchive& source, std::uint64_t marker_id, const st
   if (source.comparison_start_minute) return has_more_uploads(source, *connect_target());
   return !is_postgres_uri(source.location) || !is_postgres_uri(target_location) ||
          !has_recent_marker(*connect_target(), marker_id, source);
+}
+
+/// Returns a row for each of the other gateways that have used `archive`.
+ProgressByGateway read_peer_progress(SqlArchive& archive, std::optional<GatewayId> local_id) {
+  ProgressByGateway progress = archive.read_progress();
+  if (archive.had_schema()) {
+    // Release 0.2.0 uploads without recording its progress.
+    for (const auto& [id, segment_range] : archive.read_segment_ranges()) progress.try_emplace(id);
+  }
+  if (local_id) progress.erase(*local_id);
+  return progress;
+}
+
+/// Throws ArchiveError if the copied archive `source` has since been recreated, and no gateway of this fleet uses it.
+void verify_source_fleet(SqlArchive& source, SqlArchive& target, const MigrationConfig& config) {
+  if (source.is_legacy_archive()) return;
+  const HistoryMarkers markers = target.read_markers();
+  if (std::ranges::any_of(source.read_markers(), [&](const auto& item) { return markers.contains(item.first); }))
+    return;
+  const ProgressByGateway progress = source.read_progress();
+  for (const auto& [id, run_number] : read_gateway_runs(config.data_directory)) {
+    if (progress.contains(id) && progress.at(id).run_number == run_number) return;
+  }
+  throw ArchiveError("it has been recreated since its copy, and no gateway of this fleet has used it since");
+}
+
+struct CopiedArchiveState {
+  std::optional<ProgressByGateway> source_progress;  // Unset if the source is unreachable.
+  /// Those that have a later run in the target without their uploads, such as an empty host under the same id.
+  std::set<GatewayId> replaced_ids;
+  bool has_removed_gateway = false;
+};
+
+/// Updates `source.remaining_gateways` and `source.newest_uploads`, without reading the source if
+/// `source.is_unreachable` is set. Throws ArchiveError if the target is unreachable.
+CopiedArchiveState poll_copied_archive(UsedArchive& source, const MigrationConfig& config,
+                                       const SqlArchiveConnector& connect_target, const SqlOptions& source_options,
+                                       const std::optional<std::set<GatewayId>>& peer_ids) {
+  CopiedArchiveState state;
+  std::vector<RemainingGateway>& gateways = source.remaining_gateways;
+  ProgressByGateway target_progress = connect_target()->read_progress();
+  // A database that is down gets no uploads. It is needed only once queries cease to ask one of its gateways.
+  ErrorTracker<ArchiveError>().run_attempt([&] {
+    if (source.is_unreachable) return;
+    SqlArchive archive(source.location, source_options);
+    verify_source_fleet(archive, *connect_target(), config);
+    source.newest_uploads = read_decodable_uploads(archive);
+    state.source_progress = read_peer_progress(archive, config.gateway_id);
+    refresh_remaining_gateways(gateways, *state.source_progress, target_progress);
+  });
+  for (RemainingGateway& gateway : gateways) {
+    const auto [id, run_number] = gateway.run;
+    if (peer_ids && peer_ids->contains(id)) gateway.was_listed = true;
+    const auto upload = std::ranges::find(source.newest_uploads, id, &NewestUpload::uploader_id);
+    if (upload != source.newest_uploads.end() && target_progress.contains(id) &&
+        target_progress.at(id).run_number > run_number && !has_upload(*connect_target(), *upload)) {
+      state.replaced_ids.insert(id);
+    }
+  }
+  if (is_postgres_uri(source.location) && !is_postgres_uri(config.archive)) {
+    // A gateway on another host moves to its own file, so only its announcement shows that.
+    for (const GatewayRun& run : read_gateway_runs(config.data_directory)) {
+      UploadProgress& row = target_progress[run.gateway_id];
+      if (run.run_number > row.run_number) row = {.run_number = run.run_number};
+    }
+  }
+  std::erase_if(gateways, [&](const RemainingGateway& gateway) {
+    return gateway.has_moved(target_progress) && !state.replaced_ids.contains(gateway.run.gateway_id);
+  });
+  state.has_removed_gateway =
+      std::ranges::any_of(gateways, [&](const RemainingGateway& gateway) { return gateway.is_removed(peer_ids); });
+  return state;
+}
+
+/// Returns whether a query would omit uploads that the copied archive `source` has received since its copy.
+bool has_uncopied_uploads(UsedArchive source, const MigrationConfig& config, const SqlArchiveConnector& connect_target,
+                          const PeerLister& list_peers) {
+  if (is_removed_archive(source.location)) return false;
+  // Without the peers, only a replacement can be detected, which looks like a move.
+  if (!list_peers && std::ranges::none_of(source.remaining_gateways, [&](const RemainingGateway& gateway) {
+        return gateway.has_moved(connect_target()->read_progress());
+      })) {
+    return false;
+  }
+  const CopiedArchiveState state = poll_copied_archive(source, config, connect_target, {.timeout = kQueryCheckTimeout},
+                                                       list_peers ? list_peers() : std::nullopt);
+  return state.has_removed_gateway || !state.replaced_ids.empty();
 }
 
 }  // namespace
@@ -264,48 +359,24 @@ void ArchiveMigration::check_copied_archives() {
   ErrorTracker<std::runtime_error>().run_attempt([this] { save_list(); });  // Queries must fail before the copy blocks.
 }
 
-bool ArchiveMigration::can_detect_late_gateways(const UsedArchive& source) const {
-  return is_postgres_uri(source.location) && is_postgres_uri(config_.archive);
-}
-
 bool ArchiveMigration::update_remaining_gateways(UsedArchive& source) {
+  source.is_unreachable = false;
+  CopiedArchiveState state = poll_copied_archive(
+      source, config_, [this] { return connect_archive(); }, {.is_cancelled = is_cancelled_}, polled_peer_ids_);
+  source.is_unreachable = !state.source_progress;
   std::vector<RemainingGateway>& gateways = source.remaining_gateways;
-  ProgressByGateway target_progress = connect_archive()->read_progress();
-  if (is_postgres_uri(source.location) && !is_postgres_uri(config_.archive)) {
-    // A gateway on another host moves to its own file, so only its announcement shows that.
-    for (const GatewayRun& run : read_gateway_runs(config_.data_directory)) {
-      UploadProgress& row = target_progress[run.gateway_id];
-      row.run_number = std::max(row.run_number, run.run_number);
-    }
-  }
-  // A database that is down gets no uploads. It is needed only once queries cease to ask one of its gateways.
-  ProgressByGateway progress;
-  std::vector<NewestUpload> uploads;
-  const bool is_reachable = ErrorTracker<ArchiveError>().run_attempt([&] {
-    SqlArchive archive(source.location, {.is_cancelled = is_cancelled_});
-    progress = archive.read_progress();
-    if (can_detect_late_gateways(source)) uploads = archive.read_newest_uploads();
-  });
-  progress.erase(config_.gateway_id.value());
-  if (can_detect_late_gateways(source))
-    refresh_remaining_gateways(gateways, progress, target_progress, polled_peer_ids_);
-  // A host that replaces a gateway under its id has a later run too, but neither its log nor its list of archives.
-  const auto is_replaced = [&](const RemainingGateway& gateway) {
-    const auto upload = std::ranges::find(uploads, gateway.run.gateway_id, &NewestUpload::uploader_id);
-    return upload != uploads.end() && gateway.has_moved(target_progress) && !has_upload(*connect_archive(), *upload);
-  };
-  source.is_copy_started = std::ranges::any_of(gateways, is_replaced);
-  if (source.is_copy_started) return true;
   const WallTime now = get_wall_time();
   const bool is_copy_old = source.copy_minute < count_epoch_minutes(now - config_.log_retention);
-  std::erase_if(gateways, [&](const RemainingGateway& gateway) {
-    return gateway.has_moved(target_progress) || (is_copy_old && !gateway.was_listed);
-  });
-  source.is_copy_started = std::ranges::any_of(gateways, [&](const RemainingGateway& gateway) {
-    return gateway.is_removed(polled_peer_ids_) ||
-           (is_reachable && gateway.has_retired(progress[gateway.run.gateway_id], now));
-  });
-  return !gateways.empty() || (is_reachable && !is_copy_old && can_detect_late_gateways(source));
+  // A gateway that has moved counts as replaced until it has uploaded its log, and then needs no unreachable source.
+  const auto has_left = [&](const RemainingGateway& gateway) {
+    const GatewayId id = gateway.run.gateway_id;
+    return state.source_progress &&
+           (state.replaced_ids.contains(id) || gateway.has_retired((*state.source_progress)[id], now));
+  };
+  source.is_copy_started = state.has_removed_gateway || std::ranges::any_of(gateways, has_left);
+  if (source.is_copy_started) return true;
+  if (is_copy_old) std::erase_if(gateways, [](const RemainingGateway& gateway) { return !gateway.was_listed; });
+  return !gateways.empty() || !is_copy_old;
 }
 
 bool ArchiveMigration::can_discard_archive(const UsedArchive& source) const {
@@ -345,14 +416,11 @@ void ArchiveMigration::migrate_last_archive() {
   next_marker_time_ = Timestamp::min();
 }
 
-ArchiveMigration::CopyProgress ArchiveMigration::start_copy(SqlArchive& source) const {
-  CopyProgress progress{get_wall_time(), source.read_markers(), source.read_progress()};
-  if (source.had_schema()) {
-    // Release 0.2.0 uploads without recording its progress.
-    for (const auto& [id, segment_range] : source.read_segment_ranges()) progress.upload_progress.try_emplace(id);
-  }
-  progress.upload_progress.erase(config_.gateway_id.value());
-  return progress;
+ArchiveMigration::CopyProgress ArchiveMigration::start_copy(const UsedArchive& source, SqlArchive& archive,
+                                                            SqlArchive& target) const {
+  if (source.copy_minute) verify_source_fleet(archive, target, config_);
+  return {get_wall_time(), archive.read_markers(), read_peer_progress(archive, config_.gateway_id),
+          read_decodable_uploads(archive)};
 }
 
 bool ArchiveMigration::copy_batch(UsedArchive& source) {
@@ -371,7 +439,7 @@ bool ArchiveMigration::copy_batch(UsedArchive& source) {
     return true;
   }
   SqlArchive archive(source.location, {.is_cancelled = is_cancelled_});
-  if (!progress_) progress_ = start_copy(archive);
+  if (!progress_) progress_ = start_copy(source, archive, *target);
   if (!record_copy_step(*target, false)) return true;
   // These come first, so that the target never has a late handover without the key that excludes it.
   if (target->copy_expired_keys(archive, progress_->last_expired_key)) return true;
@@ -392,7 +460,7 @@ bool ArchiveMigration::copy_later_uploads(UsedArchive& source, SqlArchive& targe
   SqlArchive archive(source.location, {.is_cancelled = is_cancelled_});
   if (!progress_) {
     if (!archive.had_schema() || archive.read_identity() == target.read_identity()) return false;
-    CopyProgress progress = start_copy(archive);
+    CopyProgress progress = start_copy(source, archive, target);
     HistoryMarkers target_markers = target.read_markers();
     // The gateway of a new marker may have copied an archive of its own, which only a whole copy includes.
     if (std::ranges::all_of(progress.markers, [&](const auto& item) { return target_markers.contains(item.first); })) {
@@ -432,18 +500,17 @@ bool ArchiveMigration::finish_copy(UsedArchive& source, const CopyProgress& prog
   if (!record_copy_step(target, true)) return false;
   // A gateway that is down cannot record its progress in the target.
   for (const auto& [id, row] : progress.upload_progress) {
-    // Without a row, a dump's watermarks would cover a gateway of release 0.2.0 that still writes to the source.
-    if (row.end_minute > Minute{} || row.run_number == 0) target.add_copied_progress(id, row);
+    if (is_copyable_progress(row)) target.add_copied_progress(id, row);
   }
   target.write_markers(progress.markers);  // Other gateways of a shared source then need no whole copy.
   source.remaining_gateways =
       list_remaining_gateways(progress.upload_progress, target.read_progress(), list_peer_ids(), progress.start_time);
+  source.newest_uploads = progress.newest_uploads;
   source.copy_minute = count_epoch_minutes(progress.start_time);
   source.is_copy_started = false;
+  source.is_unreachable = false;
   // With a restricted role, the target cannot show that a gateway has moved.
-  if (!target.is_restricted() && (!source.remaining_gateways.empty() || can_detect_late_gateways(source))) {
-    pending_.copied_archives.push_back(source);
-  }
+  if (!target.is_restricted()) pending_.copied_archives.push_back(source);
   return true;
 }
 
@@ -485,17 +552,15 @@ void ArchiveMigration::save_list() {
 
 void check_archive_migration(const MigrationConfig& config, const PeerLister& list_peers) {
   ArchiveList list = load_archive_list(config);
-  const auto connect_target = [&] { return std::make_shared<SqlArchive>(config.archive, SqlOptions{.timeout = 2s}); };
+  const auto connect_target = [&] {
+    return std::make_shared<SqlArchive>(config.archive, SqlOptions{.timeout = kQueryCheckTimeout});
+  };
   if (list.unlocated_archive &&
       (list.unlocated_archive->is_missing || !list.unlocated_archive->matches_archive(*connect_target()))) {
     throw ArchiveError(describe_missing_archive(config));
   }
   for (UsedArchive& source : list.copied_archives) {
-    if (!list_peers || source.remaining_gateways.empty() || is_removed_archive(source.location)) continue;
-    const std::optional<std::set<GatewayId>> peer_ids = list_peers();
-    source.is_copy_started = std::ranges::any_of(source.remaining_gateways, [&](const RemainingGateway& gateway) {
-      return gateway.is_removed(peer_ids) && !gateway.has_moved(connect_target()->read_progress());
-    });
+    source.is_copy_started = has_uncopied_uploads(source, config, connect_target, list_peers);
     if (source.is_copy_started) list.archives.push_back(source);
   }
   for (const UsedArchive& source : list.archives) {

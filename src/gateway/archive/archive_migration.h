@@ -39,10 +39,11 @@ struct UsedArchive {
   bool is_copy_started = false;    // Of the uploads after the target's marker.
   std::vector<GatewayRun> stopped_runs;      // Of other gateways, which may never upload their log again.
   std::vector<GatewayRun> active_runs;       // Of other gateways, which may have uploaded more since.
-  std::vector<NewestUpload> newest_uploads;  // Of the other gateways that have not stopped.
+  std::vector<NewestUpload> newest_uploads;  // Of other gateways. Before a copy, only of those that have not stopped.
   /// These two are set by a complete copy, as of its start.
   std::optional<std::int64_t> copy_minute;
   std::vector<RemainingGateway> remaining_gateways;
+  bool is_unreachable = false;  // At the last poll after its copy. Queries then do not wait for it.
 
   bool operator==(const UsedArchive&) const = default;
 };
@@ -79,8 +80,9 @@ class ArchiveMigration {
 
   struct CopyProgress {
     WallTime start_time;
-    HistoryMarkers markers;  // Of the source when the copy started, as is the next.
+    HistoryMarkers markers;  // Of the source when the copy started, as are the next two.
     ProgressByGateway upload_progress;
+    std::vector<NewestUpload> newest_uploads;
     std::optional<ConnectionKey> last_expired_key;
     std::optional<MinuteRowKey> last_minute_key;
     std::size_t damaged_row_count = 0;
@@ -89,14 +91,12 @@ class ArchiveMigration {
     std::optional<Minute> step_counter;  // The value of the target's step marker, once this copy has written it.
   };
 
-  [[nodiscard]] CopyProgress start_copy(SqlArchive& source) const;
+  [[nodiscard]] CopyProgress start_copy(const UsedArchive& source, SqlArchive& archive, SqlArchive& target) const;
   [[nodiscard]] std::optional<std::set<GatewayId>> list_peer_ids() const;
   /// Makes each copied archive pending again once one of its remaining gateways has left without moving.
   void check_copied_archives();
   /// Sets `source.is_copy_started` if one has. Returns false if `source` needs no further check.
   [[nodiscard]] bool update_remaining_gateways(UsedArchive& source);
-  /// Returns whether a gateway that starts with `source` later can be told from one that has moved.
-  [[nodiscard]] bool can_detect_late_gateways(const UsedArchive& source) const;
   [[nodiscard]] bool is_list_deleted() const;
   /// Returns whether the operator has deleted the list, or an unreadable `source` has no history that the log lacks.
   [[nodiscard]] bool can_discard_archive(const UsedArchive& source) const;
@@ -136,7 +136,7 @@ class ArchiveMigration {
 };
 
 /// Throws ArchiveError if `config.archive` still lacks the history in an earlier archive of the gateway.
-/// `list_peers` is for a caller whose list of peers may be newer than the gateway's.
+/// `list_peers` is for a caller whose list of peers may be newer than the gateway's. It needs `config.gateway_id`.
 void check_archive_migration(const MigrationConfig& config, const PeerLister& list_peers = {});
 
 }  // namespace vuora

@@ -10,15 +10,19 @@ constexpr Duration kMaxActiveProgressAge = 10min;
 /// From the start of the minute in which a gateway stops for a change of `archive` until it has used the new one.
 constexpr Duration kMaxRestartDuration = 2min;
 
-RemainingGateway create_remaining_gateway(GatewayId id, const UploadProgress& row,
-                                          const std::optional<std::set<GatewayId>>& peer_ids) {
-  return {{id, row.run_number}, !peer_ids || peer_ids->contains(id), row.end_minute.time_since_epoch().count()};
+RemainingGateway create_remaining_gateway(GatewayId id, const UploadProgress& row, bool was_listed) {
+  return {{id, row.run_number}, was_listed, row.end_minute.time_since_epoch().count()};
 }
 
 }  // namespace
 
 bool is_active_progress(const UploadProgress& row, WallTime now) {
   return !row.is_stopped && row.end_minute >= floor_to_minute(now - kMaxActiveProgressAge);
+}
+
+bool is_copyable_progress(const UploadProgress& row) {
+  // Without a row, a dump's watermarks would cover a gateway of release 0.2.0 that still writes to the source.
+  return row.end_minute > Minute{} || row.run_number == 0;
 }
 
 bool RemainingGateway::has_moved(const ProgressByGateway& target_progress) const {
@@ -30,24 +34,24 @@ bool RemainingGateway::has_moved(const ProgressByGateway& target_progress) const
 }
 
 bool RemainingGateway::has_retired(const UploadProgress& row, WallTime now) const {
-  if (!was_listed) return !is_active_progress(row, now);
+  if (!was_listed) return is_copyable_progress(row) && !is_active_progress(row, now);
   return row.is_stopped && row.end_minute <= floor_to_minute(now - kMaxRestartDuration);
 }
 
 void refresh_remaining_gateways(std::vector<RemainingGateway>& gateways, const ProgressByGateway& source_progress,
-                                const ProgressByGateway& target_progress,
-                                const std::optional<std::set<GatewayId>>& peer_ids) {
+                                const ProgressByGateway& target_progress) {
   for (const auto& [id, row] : source_progress) {
-    const RemainingGateway current = create_remaining_gateway(id, row, peer_ids);
     const auto known =
         std::ranges::find(gateways, id, [](const RemainingGateway& gateway) { return gateway.run.gateway_id; });
     if (known != gateways.end()) {
-      *known = {current.run, known->was_listed, current.end_minute};
-      continue;
+      const bool is_same_run = row.run_number == known->run.run_number;
+      RemainingGateway current = create_remaining_gateway(id, row, known->was_listed || !is_same_run);
+      // After a correction of its clock, the copy of its earlier row would pass for a move.
+      if (is_same_run) current.end_minute = std::max(current.end_minute, known->end_minute);
+      *known = current;
+    } else if (!target_progress.contains(id) || row.run_number > target_progress.at(id).run_number) {
+      gateways.push_back(create_remaining_gateway(id, row, true));
     }
-    const bool has_later_run = row.run_number > (target_progress.contains(id) ? target_progress.at(id).run_number : 0);
-    // A copy omits a row without `end_minute`, so an unlisted one would start a copy at each call.
-    if (has_later_run && (current.was_listed || row.end_minute > Minute{})) gateways.push_back(current);
   }
 }
 
@@ -57,11 +61,10 @@ std::vector<RemainingGateway> list_remaining_gateways(const ProgressByGateway& s
                                                       WallTime copy_time) {
   std::vector<RemainingGateway> gateways;
   for (const auto& [id, row] : source_progress) {
-    const RemainingGateway gateway = create_remaining_gateway(id, row, peer_ids);
-    if (!row.is_stopped && (gateway.was_listed || is_active_progress(row, copy_time)) &&
-        !gateway.has_moved(target_progress)) {
-      gateways.push_back(gateway);
-    }
+    const RemainingGateway gateway = create_remaining_gateway(id, row, !peer_ids || peer_ids->contains(id));
+    const bool may_upload = !row.is_stopped && (gateway.was_listed || is_active_progress(row, copy_time));
+    // refresh_remaining_gateways would add a gateway again whose row the target lacks.
+    if ((may_upload || !is_copyable_progress(row)) && !gateway.has_moved(target_progress)) gateways.push_back(gateway);
   }
   return gateways;
 }

@@ -33,11 +33,13 @@ struct RemainingGateway {
 
 /// Returns whether the gateway of `row` was running shortly before `now`.
 [[nodiscard]] bool is_active_progress(const UploadProgress& row, WallTime now);
+/// Returns whether a copy adds `row` to its target.
+[[nodiscard]] bool is_copyable_progress(const UploadProgress& row);
 
 /// Adds the gateways that have started with the previous archive since its copy, and updates the others' progress.
+/// Queries may have asked an added gateway before this call, so it gets `was_listed`.
 void refresh_remaining_gateways(std::vector<RemainingGateway>& gateways, const ProgressByGateway& source_progress,
-                                const ProgressByGateway& target_progress,
-                                const std::optional<std::set<GatewayId>>& peer_ids);
+                                const ProgressByGateway& target_progress);
 
 /// `source_progress` is from `copy_time`, and has a row for each uploader other than the local gateway.
 [[nodiscard]] std::vector<RemainingGateway> list_remaining_gateways(const ProgressByGateway& source_progress,

@@ -111,7 +111,7 @@ void SqlArchive::write_stop(GatewayId uploader_id, const UploadProgress& progres
 bool SqlArchive::is_empty_legacy_archive() {
   bool has_connection = false;
   execute_sql("SELECT 1 FROM ledger_connections LIMIT 1", {}, [&](const SqlRow&) { has_connection = true; });
-  return !has_connection && !has_origin_table(*connection_);
+  return !has_connection && is_legacy_archive();
 }
 
 std::map<GatewayId, SegmentRange> SqlArchive::read_segment_ranges() {
@@ -126,6 +126,7 @@ std::map<GatewayId, SegmentRange> SqlArchive::read_segment_ranges() {
 
 std::vector<NewestUpload> SqlArchive::read_newest_uploads() {
   std::vector<NewestUpload> uploads;
+  if (schema_ == ArchiveSchema::absent) return uploads;
   execute_sql(R"(SELECT uploader_id, segment_id, size FROM ledger_watermarks WHERE (uploader_id, segment_id) IN (
                    SELECT uploader_id, MAX(segment_id) FROM ledger_watermarks GROUP BY uploader_id) ORDER BY 1)",
               {}, [&](const SqlRow& row) {

@@ -47,7 +47,9 @@ class SqlArchive final : public Archive {
   [[nodiscard]] bool is_restricted() const { return schema_ == ArchiveSchema::restricted; }
   /// Returns whether the tables existed before this connection.
   [[nodiscard]] bool had_schema() const { return had_schema_; }
-  /// Returns whether a release up to 0.2.0 created the tables, and they hold no connection.
+  /// Returns whether a release up to 0.2.0 created the tables.
+  [[nodiscard]] bool is_legacy_archive() { return had_schema_ && !has_origin_table(*connection_); }
+  /// Returns whether they also hold no connection.
   [[nodiscard]] bool is_empty_legacy_archive();
   /// Returns the range of each uploader's watermarks.
   [[nodiscard]] std::map<GatewayId, SegmentRange> read_segment_ranges();

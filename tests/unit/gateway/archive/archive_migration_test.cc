@@ -213,7 +213,8 @@ class RemainingGatewayTest : public ArchiveMigrationTest {
  protected:
   RemainingGatewayTest() {
     std::filesystem::remove(source_);
-    SqlArchive(source_, {.is_writer = true}).write_progress(2, {current_minute_, false, 7});
+    run_migration(source_);
+    SqlArchive(source_, {}).write_progress(2, {current_minute_, false, 7});
     run_listed_migration();
     SqlArchive(source_, {}).write_batch(2, {make_entry(make_closed_record(10), RecordOrigin::final)}, {});
   }
@@ -231,6 +232,21 @@ class RemainingGatewayTest : public ArchiveMigrationTest {
   [[nodiscard]] Traffic query_sent() const {
     check_query();
     return sum_contents(read_stopped_ledgers({target_})).sent;
+  }
+
+  void expect_no_remaining_gateway() const {
+    EXPECT_THAT(read_value_file<ArchiveList>(list_path_).value().copied_archives.at(0).remaining_gateways,
+                testing::IsEmpty());
+  }
+
+  /// Another fleet has recreated the previous archive, and has a stopped gateway with the same id.
+  void recreate_source() const {
+    std::filesystem::remove(source_);
+    SqlArchive source(source_, {.is_writer = true});
+    source.write_markers({{99, current_minute_}});
+    const GatewayRecord record = make_closed_record(5, {.connection_id = 9, .session_id = 9});
+    source.write_batch(2, {make_entry(record, RecordOrigin::final)}, {});
+    source.write_progress(2, {current_minute_ - 2min, true, 9});
   }
 
   std::set<GatewayId> peer_ids_{2};
@@ -252,7 +268,7 @@ TEST_F(RemainingGatewayTest, QueriesFailFromItsRemovalUntilItsUploadsAreCopied) 
   SqlArchive(source_, {}).write_progress(2, {current_minute_, true, 7});
   run_listed_migration();
   EXPECT_EQ(query_sent(), make_traffic(11));
-  EXPECT_THAT(read_value_file<ArchiveList>(list_path_).value().copied_archives, testing::IsEmpty());
+  expect_no_remaining_gateway();
 }
 
 TEST_F(RemainingGatewayTest, UploadsAreCopiedAfterAStopWithoutARestart) {
@@ -282,7 +298,138 @@ TEST_F(RemainingGatewayTest, PreviousArchiveIsNotNeededOnceItHasMoved) {
   EXPECT_NO_THROW(check_query());
   run_listed_migration();
   EXPECT_NO_THROW(check_query());
-  EXPECT_THAT(read_value_file<ArchiveList>(list_path_).value().copied_archives, testing::IsEmpty());
+  expect_no_remaining_gateway();
+}
+
+TEST_F(RemainingGatewayTest, QueriesFailFromItsReplacementUntilItsUploadsAreCopied) {
+  SqlArchive(source_, {}).write_batch(2, {}, {{SegmentId{1s}, {.size = 5}}});
+  SqlArchive(target_, {}).write_progress(2, {.run_number = 8});
+  expect_refusal(target_);
+  run_listed_migration();
+  EXPECT_EQ(query_sent(), make_traffic(10));
+}
+
+TEST_F(RemainingGatewayTest, QueriesFailAfterItsReplacementWhileThePreviousArchiveIsUnreadable) {
+  SqlArchive(source_, {}).write_batch(2, {}, {{SegmentId{1s}, {.size = 5}}});
+  run_listed_migration();
+  const std::string content = read_file(source_);
+  write_file_atomically(source_, std::string(4'096, 'x'));
+  SqlArchive(target_, {}).write_progress(2, {.run_number = 8});
+  run_listed_migration();
+  expect_refusal(target_);
+  write_file_atomically(source_, content);
+  run_listed_migration();
+  EXPECT_EQ(query_sent(), make_traffic(10));
+}
+
+TEST_F(RemainingGatewayTest, UploadOfItsLogShowsAMoveWhileThePreviousArchiveIsUnreadable) {
+  const Watermarks watermarks{{SegmentId{1s}, {.size = 5}}};
+  SqlArchive(source_, {}).write_batch(2, {}, watermarks);
+  run_listed_migration();
+  write_file_atomically(source_, std::string(4'096, 'x'));
+  SqlArchive(target_, {}).write_progress(2, {.run_number = 8});
+  run_listed_migration();
+  SqlArchive(target_, {}).write_batch(2, {}, watermarks);
+  EXPECT_NO_THROW(check_query());
+  run_listed_migration();
+  expect_no_remaining_gateway();
+}
+
+TEST_F(RemainingGatewayTest, CorrectionOfItsClockIsNoMove) {
+  SqlArchive(source_, {}).write_progress(2, {current_minute_ - 1min, false, 7});
+  run_listed_migration();
+  peer_ids_.clear();
+  run_listed_migration();
+  EXPECT_EQ(query_sent(), make_traffic(10));
+}
+
+TEST_F(RemainingGatewayTest, QueriesFailAfterItsRemovalIfAnotherFleetHasRecreatedThePreviousArchive) {
+  recreate_source();
+  peer_ids_.clear();
+  run_listed_migration();
+  expect_refusal(target_);
+  EXPECT_THAT(read_stopped_ledgers({target_}), testing::IsEmpty());
+}
+
+/// Gateway 3 starts with the previous archive after every other gateway has moved.
+class LateGatewayTest : public RemainingGatewayTest {
+ protected:
+  LateGatewayTest() {
+    SqlArchive(source_, {}).write_progress(2, {current_minute_ - 2min, true, 7});
+    run_listed_migration();
+  }
+
+  /// Release 0.2.0 records no `progress`.
+  void upload_connection(std::optional<UploadProgress> progress) const {
+    SqlArchive source(source_, {});
+    const GatewayRecord record = make_closed_record(5, {.connection_id = 9, .session_id = 9});
+    source.write_batch(3, {make_entry(record, RecordOrigin::final)}, {{SegmentId{1s}, {.size = 5}}});
+    if (progress) source.write_progress(3, *progress);
+  }
+
+  void expect_refusal_until_copy() const {
+    EXPECT_THROW(check_query(), ArchiveError);
+    run_listed_migration();
+    EXPECT_EQ(query_sent(), make_traffic(15));
+    run_listed_migration(1);
+    EXPECT_NO_THROW(check_query());
+  }
+};
+
+TEST_F(LateGatewayTest, IsCopiedAfterItsStopAndRemoval) {
+  upload_connection(UploadProgress{current_minute_, true, 1});
+  expect_refusal_until_copy();
+}
+
+TEST_F(LateGatewayTest, IsCopiedAfterItsCrashAndRemoval) {
+  upload_connection(UploadProgress{current_minute_, false, 1});
+  expect_refusal_until_copy();
+}
+
+TEST_F(LateGatewayTest, IsCopiedAfterACrashBeforeItsFirstCompleteMinute) {
+  upload_connection(UploadProgress{.run_number = 1});
+  expect_refusal_until_copy();
+}
+
+TEST_F(LateGatewayTest, IsCopiedIfItRunsAnEarlierRelease) {
+  upload_connection(std::nullopt);
+  expect_refusal_until_copy();
+}
+
+TEST_F(LateGatewayTest, IsCopiedAfterAnOutageOfThePreviousArchive) {
+  const std::string content = read_file(source_);
+  write_file_atomically(source_, std::string(4'096, 'x'));
+  run_listed_migration();
+  EXPECT_NO_THROW(check_query());
+  write_file_atomically(source_, content);
+  upload_connection(UploadProgress{current_minute_, true, 1});
+  run_listed_migration();
+  EXPECT_EQ(query_sent(), make_traffic(15));
+}
+
+TEST_F(LateGatewayTest, RecreatedArchiveIsCopiedOnlyIfItsGatewayHasAnnouncedItsRun) {
+  recreate_source();
+  run_listed_migration();
+  EXPECT_EQ(query_sent(), make_traffic(10));
+  write_value_file(data_directory_ / "gateway_runs.v1", std::vector<GatewayRun>{{2, 9}});
+  run_listed_migration();
+  EXPECT_EQ(query_sent(), make_traffic(15));
+}
+
+TEST_F(LateGatewayTest, AnnouncementOfItsRunOnPostgresIsNoMoveToItsOwnFile) {
+  const TestPostgres postgres;
+  source_ = postgres.get_uri();
+  ASSERT_EQ(run_migration(source_), "");
+  SqlArchive(source_, {}).write_progress(3, {current_minute_ - 1h, true, 1});
+  target_ += ".second";
+  run_listed_migration();
+  upload_connection(UploadProgress{current_minute_, false, 2});
+  write_value_file(data_directory_ / "gateway_runs.v1", std::vector<GatewayRun>{{3, 2}});
+  peer_ids_ = {3};
+  run_listed_migration();
+  EXPECT_NO_THROW(check_query());
+  peer_ids_.clear();
+  expect_refusal_until_copy();
 }
 
 /// Release 0.2.0 has run for longer than the log's retention, with an archive that no search finds.
@@ -552,11 +699,22 @@ TEST_F(CopiedDatabaseTest, UploadsOfAGatewayThatIsReplacedUnderItsIdAreCopied) {
   EXPECT_FALSE(has_pending_copy_);
 }
 
-TEST_F(CopiedDatabaseTest, KnownBugQueryOmitsTheUploadsOfAReplacedGatewayUntilTheNextCheck) {
+TEST_F(CopiedDatabaseTest, QueryFailsAsSoonAsAGatewayIsReplaced) {
   write_progress(postgres_.get_uri(), {current_minute_, false, 7});
   copy_database();
   ASSERT_EQ(run_migration(copy_uri_), "");
   upload_log(postgres_.get_uri(), 6);
+  write_progress(copy_uri_, {.run_number = 8});
+  expect_refusal(copy_uri_);
+}
+
+// The copy has every upload that was seen, as it does after a move.
+TEST_F(CopiedDatabaseTest, KnownBugUnseenUploadOfAReplacedGatewayIsOmittedIfTheDatabaseIsDown) {
+  write_progress(postgres_.get_uri(), {current_minute_, false, 7});
+  copy_database();
+  ASSERT_EQ(run_migration(copy_uri_), "");
+  upload_log(postgres_.get_uri(), 6);
+  stop_database();
   write_progress(copy_uri_, {.run_number = 8});
   EXPECT_NONFATAL_FAILURE(expect_refusal(copy_uri_), "does not throw");
 }
