@@ -17,6 +17,8 @@ namespace {
 /// SQLite keeps the text of the schema in the first pages.
 constexpr std::size_t kSchemaSearchSize = 65'536;
 constexpr std::string_view kRetentionClockName = "retention_clock.v1";
+/// A gateway whose archive works has uploaded a log file long before it starts one that is this much later.
+constexpr Duration kMaxUploadDelay = 10min;
 
 std::vector<std::filesystem::path> list_readable_directory(const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> paths;
@@ -42,6 +44,14 @@ bool is_archive_of_log(SqlArchive& archive, GatewayId gateway_id, const std::set
   return std::ranges::any_of(segment_ids, [&](SegmentId id) { return watermarks.contains(id); });
 }
 
+/// Returns whether the end of the log that `watermarks` lack is short enough for a crash to have prevented its upload.
+bool is_upload_recent(const Watermarks& watermarks, const std::vector<SegmentId>& segment_ids) {
+  const auto first_missing = std::find_if(segment_ids.rbegin(), segment_ids.rend(), [&](SegmentId id) {
+                               return watermarks.contains(id);
+                             }).base();
+  return first_missing == segment_ids.end() || segment_ids.back() - *first_missing < kMaxUploadDelay;
+}
+
 std::set<SegmentId> list_history_segment_ids(const std::filesystem::path& data_directory) {
   std::set<SegmentId> segment_ids;
   ErrorTracker<StorageError>().run_attempt([&] {
@@ -54,11 +64,16 @@ std::set<SegmentId> list_history_segment_ids(const std::filesystem::path& data_d
 
 }  // namespace
 
-std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id, const std::filesystem::path& data_directory,
-                                                  const std::string& archive) {
+DiscoveredArchives discover_archives(GatewayId gateway_id, const std::filesystem::path& data_directory,
+                                     const std::string& archive, Duration log_retention) {
   const std::set<SegmentId> segment_ids = list_history_segment_ids(data_directory);
   std::error_code error;
   if (segment_ids.empty() && !exists(data_directory / kRetentionClockName, error)) return {};
+  // A Decoder refuses later times.
+  UnlocatedArchive unlocated{gateway_id,
+                             {segment_ids.begin(), segment_ids.upper_bound(clamp_entry_time(WallTime::max()))}};
+  unlocated.may_lack_uploads =
+      !may_have_expired_history(data_directory, log_retention) && is_upload_recent({}, unlocated.segment_ids);
 
   const std::filesystem::path resolved_directory = resolve_storage_path(data_directory);
   std::set directories{resolved_directory, resolved_directory.parent_path(),
@@ -71,6 +86,7 @@ std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id, const st
     }
   }
   std::set<std::string> paths;
+  bool has_last_archive = false;
   for (const std::filesystem::path& directory : directories) {
     for (const std::filesystem::path& path : list_readable_directory(directory)) {
       // Closing a descriptor of `archive` would release the locks of this process's SQLite connections.
@@ -78,23 +94,30 @@ std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id, const st
         continue;
       ErrorTracker<ArchiveError>().run_attempt([&] {
         SqlArchive candidate(path, {.timeout = 2s});
-        if (is_archive_of_log(candidate, gateway_id, segment_ids)) paths.insert(resolve_storage_path(path));
+        if (is_archive_of_log(candidate, gateway_id, segment_ids)) {
+          paths.insert(resolve_storage_path(path));
+          has_last_archive |=
+              segment_ids.empty() || candidate.read_watermarks(gateway_id).contains(*segment_ids.rbegin());
+        } else if (segment_ids.empty() && unlocated.may_lack_uploads) {
+          has_last_archive |= candidate.is_legacy_archive();  // The gateways that have uploaded to it copy it.
+        }
       });
     }
   }
-  return {paths.begin(), paths.end()};
+  return {{paths.begin(), paths.end()}, has_last_archive ? std::nullopt : std::optional(unlocated)};
 }
 
-bool UnlocatedArchive::matches_archive(SqlArchive& archive) const {
+bool UnlocatedArchive::matches_archive(SqlArchive& archive, const std::string& location) const {
   // Only this release adds a progress row with its uploads.
   if (!archive.had_schema() || (is_missing && archive.read_progress().contains(gateway_id))) return false;
-  return is_archive_of_log(archive, gateway_id, {segment_ids.begin(), segment_ids.end()}) ||
-         (segment_ids.empty() && archive.is_empty_legacy_archive());
+  if (is_archive_of_log(archive, gateway_id, {segment_ids.begin(), segment_ids.end()})) {
+    // A database may have been down for long. A file that lacks the end of the log is one that the gateway had left.
+    return is_postgres_uri(location) || is_upload_recent(archive.read_watermarks(gateway_id), segment_ids);
+  }
+  return may_lack_uploads ? archive.is_legacy_archive() : segment_ids.empty() && archive.is_empty_legacy_archive();
 }
 
-std::optional<UnlocatedArchive> infer_unlocated_archive(GatewayId gateway_id,
-                                                        const std::filesystem::path& data_directory,
-                                                        Duration log_retention) {
+bool may_have_expired_history(const std::filesystem::path& data_directory, Duration log_retention) {
   const std::set<SegmentId> segment_ids = list_history_segment_ids(data_directory);
   Duration age = segment_ids.empty() ? 0s : clamp_entry_time(get_wall_time()) - clamp_entry_time(*segment_ids.begin());
   // Only the gateway's user can read this file.
@@ -103,10 +126,7 @@ std::optional<UnlocatedArchive> infer_unlocated_archive(GatewayId gateway_id,
     if (clock) age = std::max(age, clock->running_duration);
   });
   // Both are lower bounds: an idle gateway writes no segment, and release 0.1.0 has no retention clock.
-  if (age <= log_retention / 2) return std::nullopt;
-  // A Decoder refuses later times.
-  return UnlocatedArchive{gateway_id,
-                          {segment_ids.begin(), segment_ids.upper_bound(clamp_entry_time(WallTime::max()))}};
+  return age > log_retention / 2;
 }
 
 }  // namespace vuora

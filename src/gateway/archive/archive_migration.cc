@@ -38,27 +38,27 @@ ArchiveList load_archive_list(const MigrationConfig& config) {
     const bool is_copy = original != list.data_directory && (exists(original / kArchiveListName, error) || error);
     // It may also be a move to another disk, which must not lose the history that has expired from the log.
     const bool may_lack_history =
-        is_copy && config.gateway_id &&
-        infer_unlocated_archive(*config.gateway_id, config.data_directory, config.log_retention);
+        is_copy && config.gateway_id && may_have_expired_history(config.data_directory, config.log_retention);
     return is_copy && !may_lack_history && !is_postgres_uri(config.archive) ? list : *stored_list;
   }
   if (!config.gateway_id) return list;
   const std::int64_t start_minute =
       config.archive_retention > 0s ? count_epoch_minutes(get_wall_time() - config.archive_retention) : 0;
-  for (std::string& path : discover_sqlite_archives(*config.gateway_id, config.data_directory, config.archive)) {
+  DiscoveredArchives discovered =
+      discover_archives(*config.gateway_id, config.data_directory, config.archive, config.log_retention);
+  for (std::string& path : discovered.sqlite_paths) {
     list.archives.push_back({.location = std::move(path), .comparison_start_minute = start_minute});
   }
   // If this release has run before, the operator has deleted the list to discard an archive.
-  if (list.archives.empty() && read_gateway_runs(config.data_directory).empty()) {
-    list.unlocated_archive = infer_unlocated_archive(*config.gateway_id, config.data_directory, config.log_retention);
-  }
+  if (read_gateway_runs(config.data_directory).empty())
+    list.unlocated_archive = std::move(discovered.unlocated_archive);
   return list;
 }
 
 std::string describe_missing_archive(const MigrationConfig& config) {
   return fmt::format(
-      "the archive is not the one that this gateway used before its upgrade, so it may lack history that has expired "
-      "from the log; start the gateway once with the previous `archive`, or delete {} to discard that history",
+      "the archive is not the one that this gateway used before its upgrade, so it may lack history that is not "
+      "in its log; start the gateway once with the previous `archive`, or delete {} to discard that history",
       (config.data_directory / kArchiveListName).native());
 }
 
@@ -271,8 +271,8 @@ std::shared_ptr<SqlArchive> ArchiveMigration::connect_archive() const {
     return connect_archive_();
   }
   std::shared_ptr<SqlArchive> archive = connect_archive_();
-  search_state_ =
-      pending_.unlocated_archive.value().matches_archive(*archive) ? SearchState::complete : SearchState::missing;
+  search_state_ = pending_.unlocated_archive.value().matches_archive(*archive, config_.archive) ? SearchState::complete
+                                                                                                : SearchState::missing;
   needs_comparison_ = false;
   // After the caller's upload, the archive would pass the next process's comparison.
   ErrorTracker<std::runtime_error>().run_attempt([this] {
@@ -555,8 +555,8 @@ void check_archive_migration(const MigrationConfig& config, const PeerLister& li
   const auto connect_target = [&] {
     return std::make_shared<SqlArchive>(config.archive, SqlOptions{.timeout = kQueryCheckTimeout});
   };
-  if (list.unlocated_archive &&
-      (list.unlocated_archive->is_missing || !list.unlocated_archive->matches_archive(*connect_target()))) {
+  if (list.unlocated_archive && (list.unlocated_archive->is_missing ||
+                                 !list.unlocated_archive->matches_archive(*connect_target(), config.archive))) {
     throw ArchiveError(describe_missing_archive(config));
   }
   for (UsedArchive& source : list.copied_archives) {

@@ -32,7 +32,7 @@ struct UsedArchive {
   std::string location;  // A URI or a canonical path.
   /// With PostgreSQL: the log has every entry that the gateway has uploaded since this minute.
   std::int64_t log_start_minute = 0;
-  /// Set for a file from discover_sqlite_archives, which may be a mere backup. Earlier history has expired.
+  /// Set for a file from discover_archives, which may be a mere backup. Earlier history has expired.
   std::optional<std::int64_t> comparison_start_minute;
   bool has_older_history = false;  // Whether the gateway has uploaded an entry before `log_start_minute`.
   bool is_shared = false;          // Whether it has records of another gateway, which may have been retired since.

@@ -126,7 +126,30 @@ void ArchiveReader::select_matching_rows(std::string_view columns, const LedgerF
       condition.parameters, visit_row);
 }
 
+void ArchiveReader::verify_range_bounds(const LedgerFilter& filter) {
+  if (schema_ == ArchiveSchema::absent || filter.minutes == MinuteRange{}) return;
+  std::vector<ConnectionKey> keys;
+  const auto add_key = [&](const SqlRow& row) { keys.push_back(decode_connection_key(row, 0)); };
+  if (filter.session_id || filter.account || filter.gateway_id) {
+    select_matching_rows("session_id, connection_id", filter, {}, add_key);
+  } else {
+    // A connection that crosses an end of the range has an upload on the day of the adjacent minute.
+    const auto [start, end] = filter.minutes;
+    const Minute day_before = floor_to_day(start == Minute::min() ? end : start - 1min);
+    SqlCondition condition = create_connection_condition(filter);
+    std::ranges::move(encode_row(day_before, end == Minute::max() ? day_before : floor_to_day(end)),
+                      std::back_inserter(condition.parameters));
+    connection_->execute_statement(
+        fmt::format(R"(SELECT session_id, connection_id FROM ledger_connections WHERE {} INTERSECT
+                       SELECT session_id, connection_id FROM ledger_uploads WHERE day_start_minute IN (?, ?))",
+                    condition.text),
+        condition.parameters, add_key);
+  }
+  verify_minute_bounds(keys);
+}
+
 void ArchiveReader::verify_filter(const LedgerFilter& filter) {
+  verify_range_bounds(filter);
   const auto redundant_table = select_redundant_table(*connection_, filter, schema_);
   if (!redundant_table) return;
   const SqlCondition condition = create_connection_condition(filter);

@@ -36,6 +36,8 @@ class ArchiveReader {
                             const SqlRowVisitor& visit_row);
   /// Throws ArchiveError if damage hides a connection from `filter`, although another table names it.
   void verify_filter(const LedgerFilter& filter);
+  /// Throws ArchiveError if a damaged `first_minute` or `last_minute` hides that a connection exceeds the time range.
+  void verify_range_bounds(const LedgerFilter& filter);
   void select_rows_by_key(std::string_view columns, std::string_view table, std::span<const ConnectionKey> keys,
                           const SqlRowVisitor& visit_row);
   void visit_connections(std::span<const ConnectionKey> keys, const ConnectionVisitor& visit_connection);

@@ -197,6 +197,10 @@ SqlValue encode_column(const std::optional<ClientRecord>& record) { return encod
 
 ByteVector encode_record_with_account(const LedgerEntry& entry) { return encode_record(entry.gateway, entry.account); }
 
+void verify_record_with_account(ByteView bytes, std::string_view account) {
+  std::ignore = decode_record<GatewayCopy>(bytes, account);
+}
+
 Minute decode_minute(const SqlRow& row, int column) { return Minute{std::chrono::minutes{row.get_integer(column)}}; }
 
 LedgerEntry decode_entry(const SqlRow& row, std::string_view account) {

@@ -35,6 +35,9 @@ void create_archive_schema(SqlConnection& connection);
 [[nodiscard]] SqlValue encode_column(const std::optional<ClientRecord>& record);
 /// Returns the column of the entry's gateway record, with a checksum that also covers its account.
 [[nodiscard]] ByteVector encode_record_with_account(const LedgerEntry& entry);
+/// Throws ArchiveError unless `bytes`, from encode_record_with_account or an earlier release, are intact with
+/// `account`.
+void verify_record_with_account(ByteView bytes, std::string_view account);
 
 template <typename... Value>
 [[nodiscard]] SqlValues encode_row(const Value&... values) {

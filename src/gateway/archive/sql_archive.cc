@@ -35,6 +35,13 @@ std::string format_progress_update(std::string_view end_minute_table) {
                      end_minute_table);
 }
 
+/// Throws ArchiveError if the account in `column` fails the checksum in the next one, the connection's gateway record.
+std::string_view decode_account(const SqlRow& row, int column) {
+  const std::string_view account = view_as_text(row.get_bytes(column));
+  verify_record_with_account(row.get_bytes(column + 1), account);
+  return account;
+}
+
 }  // namespace
 
 SqlArchive::SqlArchive(const std::string& location, const SqlOptions& options)
@@ -233,14 +240,14 @@ void SqlArchive::write_minutes(GatewayId uploader_id, const LedgerContents& cont
 std::vector<LedgerEntry> SqlArchive::read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) {
   std::vector<LedgerEntry> entries;
   if (minutes.start >= minutes.end) return entries;
-  execute_sql(R"(SELECT m.minute, m.gateway_record, m.client_record, c.account
+  execute_sql(R"(SELECT m.minute, m.gateway_record, m.client_record, c.account, c.gateway_record
                  FROM (SELECT DISTINCT session_id, connection_id FROM ledger_uploads
                        WHERE uploader_id = ? AND day_start_minute >= ? AND day_start_minute < ?) AS u
                  JOIN ledger_connections AS c USING (session_id, connection_id)
                  JOIN ledger_minutes AS m USING (session_id, connection_id)
                  WHERE m.minute >= ? AND m.minute < ?)",
               encode_row(uploader_id, floor_to_day(minutes.start), minutes.end, minutes.start, minutes.end),
-              [&](const SqlRow& row) { entries.push_back(decode_entry(row, view_as_text(row.get_bytes(3)))); });
+              [&](const SqlRow& row) { entries.push_back(decode_entry(row, decode_account(row, 3))); });
   return entries;
 }
 
@@ -337,23 +344,41 @@ bool SqlArchive::has_expired_keys(SqlArchive& source) {
 MinuteRowBatch SqlArchive::read_minute_rows(const std::optional<MinuteRowKey>& last_key) {
   MinuteRowBatch batch;
   if (schema_ == ArchiveSchema::absent) return batch;
+  std::size_t row_count = 0;
+  bool lacks_last_minute = false;  // Of the previous row's connection.
   const auto add_row = [&](const SqlRow& row) {
-    batch.last_key = {row.get_integer(4), row.get_integer(5), row.get_integer(0)};
-    try {
-      batch.entries.push_back(decode_entry(row, view_as_text(row.get_bytes(3))));
-    } catch (const ArchiveError&) {
-      ++batch.damaged_row_count;
+    const MinuteRowKey key{row.get_integer(5), row.get_integer(6), row.get_integer(0)};
+    const std::optional<MinuteRowKey> previous_key = batch.last_key ? batch.last_key : last_key;
+    batch.last_key = key;
+    const std::int64_t minute = key[2];
+    const std::int64_t first_minute = row.get_integer(7);
+    const std::int64_t last_minute = row.get_integer(8);
+    if (!previous_key || (*previous_key)[0] != key[0] || (*previous_key)[1] != key[1]) {
+      if (lacks_last_minute || minute > first_minute) ++batch.damaged_row_count;
     }
+    lacks_last_minute = minute < last_minute;
+    std::string_view account;
+    const bool has_account =
+        row.get_integer(9) != 0 && ErrorTracker<ArchiveError>().run_attempt([&] { account = decode_account(row, 3); });
+    const bool has_entry =
+        first_minute <= minute && minute <= last_minute &&
+        ErrorTracker<ArchiveError>().run_attempt([&] { batch.entries.push_back(decode_entry(row, account)); });
+    if (!has_account || !has_entry) ++batch.damaged_row_count;
+    ++row_count;
   };
   // The bound on `c` keeps a merge join from starting at the first connection.
   execute_sql(
-      fmt::format(R"(SELECT m.minute, m.gateway_record, m.client_record, c.account, m.session_id, m.connection_id
-                     FROM ledger_minutes AS m CROSS JOIN ledger_connections AS c
-                     WHERE c.session_id = m.session_id AND c.connection_id = m.connection_id AND {}
+      fmt::format(R"(SELECT m.minute, m.gateway_record, m.client_record, COALESCE(c.account, ''),
+                            COALESCE(c.gateway_record, ''), m.session_id, m.connection_id,
+                            COALESCE(c.first_minute, m.minute), COALESCE(c.last_minute, m.minute),
+                            CAST(CASE WHEN c.account IS NULL THEN 0 ELSE 1 END AS BIGINT)
+                     FROM ledger_minutes AS m LEFT JOIN ledger_connections AS c
+                       ON c.session_id = m.session_id AND c.connection_id = m.connection_id {}
                      ORDER BY m.session_id, m.connection_id, m.minute LIMIT {})",
-                  last_key ? "(m.session_id, m.connection_id, m.minute) > (?, ?, ?) AND c.session_id >= ?" : "TRUE",
+                  last_key ? "AND c.session_id >= ? WHERE (m.session_id, m.connection_id, m.minute) > (?, ?, ?)" : "",
                   kCopyBatchRowCount),
-      last_key ? SqlValues{(*last_key)[0], (*last_key)[1], (*last_key)[2], (*last_key)[0]} : SqlValues{}, add_row);
+      last_key ? SqlValues{(*last_key)[0], (*last_key)[0], (*last_key)[1], (*last_key)[2]} : SqlValues{}, add_row);
+  if (lacks_last_minute && row_count < kCopyBatchRowCount) ++batch.damaged_row_count;
   return batch;
 }
 

@@ -74,7 +74,7 @@ class SqlArchive final : public Archive {
   /// Returns whether this archive has the newest expired key of `source`, and the one that a copy ends with.
   [[nodiscard]] bool has_expired_keys(SqlArchive& source);
 
-  /// Returns a batch of the rows that follow `last_key`.
+  /// Returns a batch of the rows that follow `last_key`. An entry whose connection's row is damaged has no account.
   [[nodiscard]] MinuteRowBatch read_minute_rows(const std::optional<MinuteRowKey>& last_key);
   [[nodiscard]] DailyUploadCounts count_daily_uploads(std::optional<GatewayId> uploader_id = {});
   /// Returns whether `uploader_id` has written an entry of a day that starts before `end`.

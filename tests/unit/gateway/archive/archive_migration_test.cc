@@ -145,6 +145,30 @@ TEST_F(ArchiveMigrationTest, CopiesTheRowsBesideADamagedOne) {
   EXPECT_EQ(sum_contents(read_stopped_ledgers({target_})), sum_contents(expected_contents_));
 }
 
+TEST_F(ArchiveMigrationTest, CopyReportsADamagedAccountKeyOrMinute) {
+  std::filesystem::remove(source_);
+  SqlArchive(source_, {.is_writer = true})
+      .write_batch(1,
+                   {make_entry(make_gateway_record(1), RecordOrigin::live, kFirstMinute),
+                    make_entry(make_closed_record(2), RecordOrigin::final, kFirstMinute + 2min)},
+                   {});
+  const std::string content = read_file(source_);
+  const std::string list = read_file(list_path_);
+  for (const char* sql :
+       {"UPDATE ledger_connections SET account = 'acmd'",
+        "UPDATE ledger_connections SET connection_id = connection_id + 1",
+        "UPDATE ledger_minutes SET minute = minute + 64 WHERE minute > (SELECT first_minute FROM ledger_connections)",
+        "UPDATE ledger_minutes SET minute = minute - 1 WHERE minute > (SELECT first_minute FROM ledger_connections)",
+        "UPDATE ledger_minutes SET minute = minute + 1 WHERE minute < (SELECT last_minute FROM ledger_connections)"}) {
+    SCOPED_TRACE(sql);
+    write_file_atomically(source_, content);
+    write_file_atomically(list_path_, list);
+    open_sql_connection(source_, {})->execute_statement(sql, {}, {});
+    EXPECT_THAT(run_migration(target_, 2), testing::HasSubstr("of its rows are damaged"));
+    expect_refusal(target_);
+  }
+}
+
 TEST_F(ArchiveMigrationTest, CopyExcludesLateHandoverOfExpiredConnection) {
   SqlArchive source(source_, {.is_writer = true});
   const GatewayRecord record = make_closed_record(10, {.connection_id = 2, .session_id = 9});
@@ -471,20 +495,100 @@ TEST_F(UnlocatedArchiveTest, StaysMissingAfterACrashThatFollowsTheFirstUpload) {
   expect_missing_archive();
 }
 
-// The log has all of its own history, but a retired gateway's is only in the previous archive.
-TEST_F(UnlocatedArchiveTest, KnownBugIsNotMissedByAYoungGateway) {
-  remove(data_directory_ / "retention_clock.v1");
-  storage_.remove_file(list_segments(storage_).front().get_name());
-  std::ignore =
-      HistoryLog(storage_, 1).write_segment({make_entry(make_closed_record(1), RecordOrigin::final)}, get_wall_time());
+/// The log has all of its own history, but a retired gateway's is only in the previous archive.
+class YoungGatewayTest : public UnlocatedArchiveTest {
+ protected:
+  YoungGatewayTest() {
+    write_value_file(data_directory_ / "retention_clock.v1", RetentionClock{});
+    storage_.remove_file(list_segments(storage_).front().get_name());
+    create_legacy_archive(previous_archive_);
+  }
+
+  static void create_legacy_archive(const std::string& archive) {
+    std::ignore = SqlArchive(archive, {.is_writer = true});
+    open_sql_connection(archive, {})->execute_statement("DROP TABLE ledger_origin", {}, {});
+  }
+
+  /// Uploads the segment to `archive`, unless that is empty.
+  void write_segment(Duration age, const std::string& archive) {
+    const SegmentFile segment =
+        HistoryLog(storage_, 1)
+            .write_segment({make_entry(make_closed_record(1), RecordOrigin::final)}, get_wall_time() - age);
+    if (!archive.empty()) SqlArchive(archive, {}).write_batch(1, {}, {{segment.id, {segment.size}}});
+  }
+
+  void expect_copy_after_start_with_previous_archive() {
+    expect_missing_archive();
+    EXPECT_EQ(run_migration(previous_archive_), "");
+    EXPECT_EQ(run_migration(target_), "");
+    expect_whole_history(target_);
+  }
+
+  void expect_no_refusal(const std::string& archive) {
+    EXPECT_EQ(run_migration(archive), "");
+    EXPECT_NO_THROW(check_archive_migration(create_config(archive)));
+  }
+};
+
+TEST_F(YoungGatewayTest, MissesThePreviousArchive) {
+  write_segment(1min, previous_archive_);
+  expect_copy_after_start_with_previous_archive();
+}
+
+TEST_F(YoungGatewayTest, MissesThePreviousArchiveWithoutAnySession) { expect_copy_after_start_with_previous_archive(); }
+
+TEST_F(YoungGatewayTest, MissesThePreviousArchiveIfTheNewOneIsOfAnEarlierRelease) {
+  write_segment(2h, previous_archive_);
+  write_segment(1h, previous_archive_);
+  create_legacy_archive(target_);
+  expect_copy_after_start_with_previous_archive();
+}
+
+TEST_F(YoungGatewayTest, MissesThePreviousArchiveBesideALeftoverSqliteFile) {
+  create_legacy_archive(source_);
+  write_segment(2min, source_);
+  write_segment(1min, previous_archive_);
+  expect_copy_after_start_with_previous_archive();
+}
+
+TEST_F(YoungGatewayTest, MissesThePreviousArchiveAfterAReturnToALeftoverSqliteFile) {
+  create_legacy_archive(target_);
+  write_segment(3h, target_);
+  write_segment(2h, previous_archive_);
+  write_segment(1h, previous_archive_);
+  expect_copy_after_start_with_previous_archive();
+}
+
+TEST_F(YoungGatewayTest, AcceptsTheSameArchiveAfterACrashBeforeTheFirstUpload) {
+  write_segment(1h, "");
+  expect_no_refusal(previous_archive_);
+}
+
+TEST_F(YoungGatewayTest, AcceptsTheSameArchiveBesideALeftoverSqliteFile) {
+  create_legacy_archive(source_);
+  write_segment(3h, source_);
+  write_segment(2h, previous_archive_);
+  write_segment(1h, "");
+  expect_no_refusal(previous_archive_);
+}
+
+// The gateways that have uploaded to the file copy it.
+TEST_F(YoungGatewayTest, LeavesASharedSqliteFileWithoutHavingHadASession) {
+  std::filesystem::rename(previous_archive_, source_);
+  expect_no_refusal(target_);
+}
+
+// The data directory and the new archive equal those after a crash before the first upload.
+TEST_F(YoungGatewayTest, KnownBugOneLogFileDoesNotShowAChangeToAnotherArchiveOfAnEarlierRelease) {
+  write_segment(1h, previous_archive_);
+  create_legacy_archive(target_);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_migration(target_), ""), "run_migration");
 }
 
-// Release 0.2.0 has also used `source_`, for a short time.
-TEST_F(UnlocatedArchiveTest, KnownBugIsNotMissedBesideALeftoverSqliteFile) {
-  const SegmentFile segment = list_segments(storage_).front();
-  SqlArchive(source_, {.is_writer = true})
-      .write_dependent_batch(1, {}, {{segment.id, {segment.size}}}, {{segment.id, 0}});
+// The data directory and the file equal those of a gateway that has used no other archive.
+TEST_F(YoungGatewayTest, KnownBugPreviousArchiveIsNotMissedWithoutASessionSinceALeftoverSqliteFile) {
+  create_legacy_archive(source_);
+  write_segment(1h, source_);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_migration(target_), ""), "run_migration");
 }
 

@@ -170,6 +170,27 @@ TEST_P(SqlArchiveTest, ChangedMinuteIsDetected) {
   }
 }
 
+TEST_P(SqlArchiveTest, DownloadsDetectAChangedAccount) {
+  write_connection(kIdentity, "acme");
+  execute_sql("UPDATE ledger_connections SET account = 'acmd'");
+  const MinuteRowBatch batch = connect_writer().read_minute_rows({});
+  EXPECT_GT(batch.damaged_row_count, 0);
+  for (const LedgerEntry& entry : batch.entries) EXPECT_EQ(entry.account, "");
+  EXPECT_THROW(std::ignore = connect_writer().read_uploaded_entries(1, {kFirstMinute, kFirstMinute + 1h}),
+               ArchiveError);
+}
+
+TEST_P(SqlArchiveTest, RangeDetectsABoundThatHasMovedIntoIt) {
+  write_connection(kIdentity, "acme");
+  for (const auto& [column, offset, minutes] : std::vector<std::tuple<std::string, int, MinuteRange>>{
+           {"first_minute", 2, {.start = kFirstMinute + 2min}}, {"last_minute", -8, {.end = kFirstMinute + 4min}}}) {
+    execute_sql(fmt::format("UPDATE ledger_connections SET {0} = {0} + {1}", column, offset));
+    EXPECT_THROW(std::ignore = query_totals({.minutes = minutes}), ArchiveError) << column;
+    execute_sql(fmt::format("UPDATE ledger_connections SET {0} = {0} + {1}", column, -offset));
+    EXPECT_NE(query_totals({.minutes = minutes}), LedgerTotals{});
+  }
+}
+
 TEST_P(SqlArchiveTest, FilterDetectsARowWithAChangedAccount) {
   write_connection(kIdentity, "acme");
   execute_sql("UPDATE ledger_connections SET account = 'acmd'");
