@@ -27,13 +27,24 @@ therefore passes too, unless the table `ledger_origin` shows that this release c
 The result is saved before the first upload, after which a crash would have hidden it. A previous database is no longer discarded
 because the new archive is down. A reader of the code found both.
 
-**Limits.** A gateway that is younger than half of `log_retention_days` makes no check, so the records of retired gateways stay in
-the previous archive unnoticed (`KnownBugIsNotMissedByAYoungGateway`). Its data directory equals that of a gateway that never reached
-its archive. Refusing both was not tried.
+That check was skipped if the gateway was younger than half of `log_retention_days`, because its log had all of its own history, or if the search
+had found any file. A retired gateway's records were then omitted: with release 0.2.0 as the previous program, 2 of 4 sessions remained in both cases.
+Every upgraded data directory is now checked, unless a found file has the newest log file. An SQLite target must have the end of the log too, which
+detects a return to a leftover file. A young gateway without any upload is accepted only by tables that an earlier release created, and only if its log
+files span under 10 minutes, so that a crash before the first upload does not refuse the plain upgrade.
+
+**Limits.** Both have a `KnownBug` test in `YoungGatewayTest`, and need the same state on every remaining gateway:
+
+- A gateway with at most about an hour of log moves to an archive that an earlier release created. Its data directory and that archive equal those after
+  a crash before the first upload, and refusing that would keep stored data from opening.
+- A gateway has had no session since it left an SQLite file that is still there. Its files equal those of a plain move from that file.
+
+A gateway without any session also makes no check if an earlier release's SQLite file is beside it, because those that shared the file copy it. A stale
+dump of the previous database passes as that database.
 
 **Cost.** A restart repeats an unfinished copy. After a move from PostgreSQL to SQLite, each host has the whole fleet's history.
-One more archive write an hour. The age of a data directory is known only as a lower bound, so the refusal starts at half of
-`log_retention_days`. It also hits an old gateway that never had a session while others had, or has been idle for the log's whole retention while
+One more archive write an hour. A change in the upgrade is refused even if no gateway was ever retired, because release 0.2.0 records no former
+peers, and so is an upgrade together with a wiped archive. The refusal also hits an old gateway that never had a session while others had, or has been idle for the log's whole retention while
 `archive_retention_days` keeps its watermarks: neither data directory shows that the archive is unchanged.
 
-**Test.** `ArchiveMigrationTest`, `UnlocatedArchiveTest` and `test_move_to_postgres_keeps_history_that_only_sqlite_has`.
+**Test.** `ArchiveMigrationTest`, `UnlocatedArchiveTest`, `YoungGatewayTest` and `test_move_to_postgres_keeps_history_that_only_sqlite_has`.
