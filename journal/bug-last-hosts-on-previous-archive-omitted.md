@@ -28,6 +28,7 @@ Further independent tests, and a reading of that fix, found these omissions:
 | A query within a minute of a replacement or of a late gateway's removal | Only the poll read the source. | A query runs the same check, and fails. |
 | A replacement while the source is down | The watermark was not stored. | The last one seen is stored, and queries fail until the target has it or the source returns. A real move clears that by its first upload. |
 | The source is down at one poll, before a late gateway starts | It was forgotten. | It is polled for the whole time. Queries skip it while the last poll has failed. |
+| The target's role is restricted | The source was not followed, because the target records no progress. | A removal repeats the copy if the target lacks that gateway's newest watermark. |
 | A fast clock is corrected | The copied, later progress passed for a move. | The latest progress of a run counts. |
 
 **Rejected.** Copying each new upload at once makes every moved gateway copy the log of every other one, and still leaves a delay.
@@ -39,7 +40,7 @@ outlast the removal of a gateway that never moved. A repeated copy is whole unle
 **Limits.** The gateway notices a removal within 1 s, and only the local `vuora ledger` at once. What a gateway uploads after its
 removal is copied within a minute of its stop, or 11 minutes of its crash. A replacement passes for a move if the source is down, and the target, such as
 a dump, has the last watermark that a poll saw (`KnownBugUnseenUploadOfAReplacedGatewayIsOmittedIfTheDatabaseIsDown`). It also does so in a move from
-PostgreSQL to each host's own file, where no other host can read the watermarks. A restricted role repeats no copy.
+PostgreSQL to each host's own file, where no other host can read the watermarks. A restricted role repeats a copy only at a removal within `log_retention_days`.
 
 **Test.** `RemainingGatewayTest`, `LateGatewayTest`, `CopiedDatabaseTest` and
  `ArchiveMigrationTest.DumpDoesNotCoverAGatewayOfAnEarlierReleaseThatHasNotMoved`.

@@ -190,7 +190,8 @@ CopiedArchiveState poll_copied_archive(UsedArchive& source, const MigrationConfi
                                        const std::optional<std::set<GatewayId>>& peer_ids) {
   CopiedArchiveState state;
   std::vector<RemainingGateway>& gateways = source.remaining_gateways;
-  ProgressByGateway target_progress = connect_target()->read_progress();
+  ProgressByGateway target_progress =
+      source.is_target_restricted ? ProgressByGateway() : connect_target()->read_progress();
   // A database that is down gets no uploads. It is needed only once queries cease to ask one of its gateways.
   ErrorTracker<ArchiveError>().run_attempt([&] {
     if (source.is_unreachable) return;
@@ -200,12 +201,15 @@ CopiedArchiveState poll_copied_archive(UsedArchive& source, const MigrationConfi
     state.source_progress = read_peer_progress(archive, config.gateway_id);
     refresh_remaining_gateways(gateways, *state.source_progress, target_progress);
   });
+  const auto lacks_upload = [&](GatewayId id) {
+    const auto upload = std::ranges::find(source.newest_uploads, id, &NewestUpload::uploader_id);
+    return upload != source.newest_uploads.end() && !has_upload(*connect_target(), *upload);
+  };
   for (RemainingGateway& gateway : gateways) {
     const auto [id, run_number] = gateway.run;
     if (peer_ids && peer_ids->contains(id)) gateway.was_listed = true;
-    const auto upload = std::ranges::find(source.newest_uploads, id, &NewestUpload::uploader_id);
-    if (upload != source.newest_uploads.end() && target_progress.contains(id) &&
-        target_progress.at(id).run_number > run_number && !has_upload(*connect_target(), *upload)) {
+    if (source.is_target_restricted && gateway.is_removed(peer_ids)) gateway.was_listed = lacks_upload(id);
+    if (target_progress.contains(id) && target_progress.at(id).run_number > run_number && lacks_upload(id)) {
       state.replaced_ids.insert(id);
     }
   }
@@ -370,11 +374,12 @@ bool ArchiveMigration::update_remaining_gateways(UsedArchive& source) {
   // A gateway that has moved counts as replaced until it has uploaded its log, and then needs no unreachable source.
   const auto has_left = [&](const RemainingGateway& gateway) {
     const GatewayId id = gateway.run.gateway_id;
-    return state.source_progress &&
+    return state.source_progress && !source.is_target_restricted &&
            (state.replaced_ids.contains(id) || gateway.has_retired((*state.source_progress)[id], now));
   };
   source.is_copy_started = state.has_removed_gateway || std::ranges::any_of(gateways, has_left);
   if (source.is_copy_started) return true;
+  if (is_copy_old && source.is_target_restricted) return false;
   if (is_copy_old) std::erase_if(gateways, [](const RemainingGateway& gateway) { return !gateway.was_listed; });
   return !gateways.empty() || !is_copy_old;
 }
@@ -503,14 +508,15 @@ bool ArchiveMigration::finish_copy(UsedArchive& source, const CopyProgress& prog
     if (is_copyable_progress(row)) target.add_copied_progress(id, row);
   }
   target.write_markers(progress.markers);  // Other gateways of a shared source then need no whole copy.
-  source.remaining_gateways =
-      list_remaining_gateways(progress.upload_progress, target.read_progress(), list_peer_ids(), progress.start_time);
+  source.is_target_restricted = target.is_restricted();
+  source.remaining_gateways = list_remaining_gateways(
+      progress.upload_progress, target.is_restricted() ? std::nullopt : std::optional(target.read_progress()),
+      list_peer_ids(), progress.start_time);
   source.newest_uploads = progress.newest_uploads;
   source.copy_minute = count_epoch_minutes(progress.start_time);
   source.is_copy_started = false;
   source.is_unreachable = false;
-  // With a restricted role, the target cannot show that a gateway has moved.
-  if (!target.is_restricted()) pending_.copied_archives.push_back(source);
+  pending_.copied_archives.push_back(source);
   return true;
 }
 

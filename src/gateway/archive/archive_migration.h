@@ -44,6 +44,9 @@ struct UsedArchive {
   std::optional<std::int64_t> copy_minute;
   std::vector<RemainingGateway> remaining_gateways;
   bool is_unreachable = false;  // At the last poll after its copy. Queries then do not wait for it.
+  /// The target records no progress, so `remaining_gateways` has every gateway of this archive, and only a watermark
+  /// shows a move.
+  bool is_target_restricted = false;
 
   bool operator==(const UsedArchive&) const = default;
 };

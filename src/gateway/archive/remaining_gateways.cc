@@ -56,7 +56,7 @@ void refresh_remaining_gateways(std::vector<RemainingGateway>& gateways, const P
 }
 
 std::vector<RemainingGateway> list_remaining_gateways(const ProgressByGateway& source_progress,
-                                                      const ProgressByGateway& target_progress,
+                                                      const std::optional<ProgressByGateway>& target_progress,
                                                       const std::optional<std::set<GatewayId>>& peer_ids,
                                                       WallTime copy_time) {
   std::vector<RemainingGateway> gateways;
@@ -64,7 +64,9 @@ std::vector<RemainingGateway> list_remaining_gateways(const ProgressByGateway& s
     const RemainingGateway gateway = create_remaining_gateway(id, row, !peer_ids || peer_ids->contains(id));
     const bool may_upload = !row.is_stopped && (gateway.was_listed || is_active_progress(row, copy_time));
     // refresh_remaining_gateways would add a gateway again whose row the target lacks.
-    if ((may_upload || !is_copyable_progress(row)) && !gateway.has_moved(target_progress)) gateways.push_back(gateway);
+    if (!target_progress || ((may_upload || !is_copyable_progress(row)) && !gateway.has_moved(*target_progress))) {
+      gateways.push_back(gateway);
+    }
   }
   return gateways;
 }

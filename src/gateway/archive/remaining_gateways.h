@@ -42,9 +42,9 @@ void refresh_remaining_gateways(std::vector<RemainingGateway>& gateways, const P
                                 const ProgressByGateway& target_progress);
 
 /// `source_progress` is from `copy_time`, and has a row for each uploader other than the local gateway.
-[[nodiscard]] std::vector<RemainingGateway> list_remaining_gateways(const ProgressByGateway& source_progress,
-                                                                    const ProgressByGateway& target_progress,
-                                                                    const std::optional<std::set<GatewayId>>& peer_ids,
-                                                                    WallTime copy_time);
+/// `target_progress` is unset if the target records none. Every gateway then remains.
+[[nodiscard]] std::vector<RemainingGateway> list_remaining_gateways(
+    const ProgressByGateway& source_progress, const std::optional<ProgressByGateway>& target_progress,
+    const std::optional<std::set<GatewayId>>& peer_ids, WallTime copy_time);
 
 }  // namespace vuora

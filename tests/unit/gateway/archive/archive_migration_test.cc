@@ -456,6 +456,32 @@ TEST_F(LateGatewayTest, AnnouncementOfItsRunOnPostgresIsNoMoveToItsOwnFile) {
   expect_refusal_until_copy();
 }
 
+TEST_F(RemainingGatewayTest, RestrictedTargetNeedsACopyOnlyIfItLacksTheLastUploadOfARemovedGateway) {
+  const TestPostgres postgres;
+  std::ignore = SqlArchive(postgres.get_uri(), {.is_writer = true});
+  for (const char* sql : {"DROP TABLE ledger_progress", "CREATE ROLE restricted",
+                          "GRANT ALL ON ALL TABLES IN SCHEMA public TO restricted"}) {
+    open_sql_connection(postgres.get_uri(), {})->execute_statement(sql, {}, {});
+  }
+  std::filesystem::remove(target_);
+  ASSERT_EQ(run_migration(source_), "");
+  target_ = postgres.get_uri() + "&options=-crole%3Drestricted";
+  write_value_file(data_directory_ / "gateway_runs.v1", std::vector<GatewayRun>{{2, 7}});
+  peer_ids_ = {2, 3};
+  run_listed_migration();
+  const Watermarks watermarks{{SegmentId{1s}, {.size = 5}}};
+  SqlArchive(source_, {}).write_batch(2, {make_entry(make_closed_record(11), RecordOrigin::final)}, watermarks);
+  for (const std::string& archive : {source_, target_})
+    SqlArchive(archive, {.is_writer = true}).write_batch(3, {}, watermarks);
+  peer_ids_ = {2};
+  EXPECT_NO_THROW(check_query());
+  peer_ids_.clear();
+  EXPECT_THROW(check_query(), ArchiveError);
+  run_listed_migration();
+  run_listed_migration(1);
+  EXPECT_EQ(query_sent(), make_traffic(11));
+}
+
 /// Release 0.2.0 has run for longer than the log's retention, with an archive that no search finds.
 class UnlocatedArchiveTest : public ArchiveMigrationTest {
  protected:
