@@ -1,17 +1,19 @@
-# A client with 16 connections never returned to its top-ranked gateways
+# A client with 16 connections could not dial its desktop's gateway
 
 **Found by.** Independent test of the clients
 
-**How it showed.** In a fleet of 40, a client whose route returned after an outage held 16 connections to low-ranked gateways. Its desktop
-waited at the top-ranked ones, and the two did not meet.
+**How it showed.** The two ends never met, or only at the desktop's next wide search, in two cases:
 
-**Cause.** The search skips gateways that are in their back-off, and filled the connection set with those after them. It kept all 16
-as needed, so no skipped gateway could be dialled again.
+- After an outage, a client reached 16 low-ranked gateways before its top-ranked ones, where its desktop waited.
+- A client had waited at 16 draining gateways, and its desktop then chose the 17th.
 
-**Fix.** Once a search has skipped a gateway, it needs at most 15 connections. The free entry serves that gateway's next dial.
+**Cause.** A search of 16 filled the connection set and kept every entry. No gateway that it had skipped during a back-off could be dialled
+again, and neither could the desktop's candidates.
 
-**Cost.** Such a search covers one gateway fewer. Fleets of under 16 gateways are not affected.
+**Fix.** The set holds 18 connections, and a search stops once 16 are needed, including the candidates. The lowest-ranked ones are then released.
 
-**Test.** `GatewaySearchTest.ClientWithManyConnectionsReturnsToTheTopRankedGateways`
+**Cost.** Two more connections for about a second, in fleets of over 16 gateways.
 
-**Rejected.** A narrower search at the client, because the desktop's former candidates can fill the set too.
+**Tests.** `GatewaySearchTest.ClientWithManyConnectionsReturnsToTheTopRankedGateways`, `ClientWithManyConnectionsDialsTheDesktopsCandidates`
+
+**Failed attempt.** Leaving an entry free only after a skipped gateway did not help the candidates.

@@ -24,7 +24,9 @@ template <std::derived_from<GatewayConnection> Connection>
 class ConnectionSet {
  public:
   /// Bounds a search through a large fleet that is full or unreachable.
-  static constexpr std::size_t kMaxConnectionCount = 16;
+  static constexpr std::size_t kMaxSearchWidth = 16;
+  /// A search leaves room for a gateway that it has skipped during a back-off, or that the other end has chosen.
+  static constexpr std::size_t kMaxConnectionCount = kMaxSearchWidth + 2;
 
   /// `io` and `token` must outlive the set.
   ConnectionSet(const EndpointConfig& config, EndpointIo& io, const Token& token)
@@ -75,13 +77,9 @@ class ConnectionSet {
   void require_ranked_connections(std::size_t required_count, const Connection* primary,
                                   std::predicate<Connection&> auto is_viable, Timestamp now) {
     std::size_t unviable_count = 0;
-    bool has_skipped_gateway = false;
     for (const GatewayRanking::Entry& entry : ranking_.get_entries()) {
-      if (required_count == 0) return;
-      // A full set could never dial the skipped gateway again, although the other end may be waiting only there.
-      if (has_skipped_gateway && count_needed_connections(now) + 1 >= kMaxConnectionCount) return;
+      if (required_count == 0 || count_needed_connections(now) >= kMaxSearchWidth) return;
       Connection* connection = find_or_dial_connection(entry, now);
-      if (connection == nullptr) has_skipped_gateway = true;
       if (connection == nullptr || connection == primary || connection->is_closing()) continue;
       if (is_viable(*connection)) {
         --required_count;

@@ -206,7 +206,7 @@ std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool h
   const Duration sweep_interval = sweep_time < kFrequentSweepPeriod ? kSweepInterval : kLongWaitSweepInterval;
   if (sweep_time >= 0ns && sweep_time % sweep_interval < kSweepDuration &&
       connections_.find_connection(&DesktopSideConnection::reaches_peer) == nullptr) {
-    return ConnectionSet<DesktopSideConnection>::kMaxConnectionCount;
+    return ConnectionSet<DesktopSideConnection>::kMaxSearchWidth;
   }
   // The desktop cannot see which gateways the client can reach, so none of them counts as failed.
   if (move_cause == MoveCause::client_report && duration >= kUrgentReadyTimeout) return 2 * kUrgentSearchWidth;

@@ -3,9 +3,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <functional>
 #include <numeric>
-#include <ranges>
 
 #include "core/session/endpoint/gateway_ranking.h"
 #include "core/session/gateway/test_fleet.h"
@@ -13,10 +13,14 @@
 namespace vuora {
 namespace {
 
-GatewayId find_lowest_ranked_gateway(GatewayId gateway_count) {
-  return std::ranges::min(std::views::iota(GatewayId{0}, gateway_count), {},
-                          std::bind_front(compute_rendezvous_score, 1));
+std::vector<GatewayId> rank_gateways(GatewayId gateway_count) {
+  std::vector<GatewayId> ranked_ids(gateway_count);
+  std::iota(ranked_ids.begin(), ranked_ids.end(), GatewayId{0});
+  std::ranges::sort(ranked_ids, std::greater{}, std::bind_front(compute_rendezvous_score, 1));
+  return ranked_ids;
 }
+
+GatewayId find_lowest_ranked_gateway(GatewayId gateway_count) { return rank_gateways(gateway_count).back(); }
 
 /// Returns the longest time that a session in a full fleet takes to use a slot of its lowest-ranked gateway.
 Duration measure_free_slot_delay(GatewayId gateway_count) {
@@ -100,14 +104,29 @@ TEST(GatewaySearchTest, ClientWithManyConnectionsReturnsToTheTopRankedGateways) 
   constexpr GatewayId kGatewayCount = 20;
   TestFleet fleet(kGatewayCount);
   FleetClient& client = fleet.start_client();
-  std::vector<GatewayId> ranked_ids(kGatewayCount);
-  std::iota(ranked_ids.begin(), ranked_ids.end(), GatewayId{0});
-  std::ranges::sort(ranked_ids, std::greater{}, std::bind_front(compute_rendezvous_score, 1));
+  const std::vector<GatewayId> ranked_ids = rank_gateways(kGatewayCount);
   client.refusing_gateway_ids.insert(ranked_ids.begin(), ranked_ids.begin() + 4);
   fleet.run_for(10s);
   ASSERT_GE(client.get_connection_count(), 14);
 
   client.refusing_gateway_ids.clear();
+  fleet.start_desktop();
+  fleet.run_for(2s);
+
+  EXPECT_EQ(client.last_event.state, SessionState::active);
+}
+
+TEST(GatewaySearchTest, ClientWithManyConnectionsDialsTheDesktopsCandidates) {
+  constexpr GatewayId kGatewayCount = 22;
+  TestFleet fleet(kGatewayCount);
+  const std::vector<GatewayId> ranked_ids = rank_gateways(kGatewayCount);
+  for (const GatewayId gateway_id : std::span(ranked_ids).first(16)) {
+    fleet.get_gateway(gateway_id).get_core().start_drain();
+  }
+  const FleetClient& client = fleet.start_client();
+  fleet.run_for(10s);
+  ASSERT_EQ(client.get_connection_count(), 16);
+
   fleet.start_desktop();
   fleet.run_for(2s);
 
