@@ -120,7 +120,10 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
   connections_.require_ranked_connections(search_width, nullptr, is_viable, now);
   const bool is_overdue = has_been_active_ || now > *search_start_time_ + kFirstDialRepeatDelay;
   const auto is_working = [&](const ClientSideConnection& connection) {
-    return connection.reaches_peer() || connection.loses_only_echoes(now);
+    // A full or draining gateway reaches the desktop too, but cannot replace the one that carries the session.
+    const bool is_candidate =
+        desktop_.candidates.empty() || std::ranges::count(desktop_.candidates, connection.get_gateway_id()) > 0;
+    return (is_candidate && connection.reaches_peer()) || connection.loses_only_echoes(now);
   };
   if (is_overdue && connections_.find_connection(is_working) == nullptr) connections_.repeat_slow_dials(now);
 }

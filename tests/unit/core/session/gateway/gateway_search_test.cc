@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <set>
 
 #include "core/session/endpoint/gateway_ranking.h"
 #include "core/session/gateway/test_fleet.h"
@@ -131,6 +132,32 @@ TEST(GatewaySearchTest, ClientWithManyConnectionsDialsTheDesktopsCandidates) {
   fleet.run_for(2s);
 
   EXPECT_EQ(client.last_event.state, SessionState::active);
+}
+
+TEST(GatewaySearchTest, ClientRedialsItsPrimaryIfTheOtherGatewayCannotTakeTheSession) {
+  TestFleet fleet(2);
+  fleet.start_desktop();
+  FleetClient& client = fleet.start_client();
+  fleet.run_for(2s);
+  const GatewayId primary_id = client.last_event.gateway_id;
+  fleet.get_gateway(1 - primary_id).get_core().start_drain();
+  fleet.run_for(2s);
+  std::set<StreamId> client_stream_ids;
+  fleet.get_gateway(primary_id).filter_packet = [&](const TestPacket& packet) {
+    if (packet.is_datagram) client_stream_ids.insert(packet.stream_id);
+    return true;
+  };
+  fleet.run_for(100ms);
+
+  // Only the client's current connection is dead.
+  client.stall_streams(primary_id, 1h);
+  fleet.get_gateway(primary_id).filter_packet = [&](const TestPacket& packet) {
+    return !client_stream_ids.contains(packet.stream_id);
+  };
+  fleet.run_for(2500ms);
+
+  EXPECT_EQ(client.last_event.state, SessionState::active);
+  EXPECT_EQ(client.last_event.epoch, 2);
 }
 
 TEST(GatewaySearchTest, DesktopThatHasLongAwaitedItsUserStaysWithFourGateways) {
