@@ -7,7 +7,7 @@ gateway.
 
 **Cause.** `Placement` watched full gateways only without a primary, and a failed one stays the primary until there is a destination.
 
-**Fix.** It also watches them during a failover, and the failed primary's own slot does not count as a free one.
+**Fix.** It also watches them during a failover, whenever no gateway is viable. A slot that the client cannot reach does not count.
 
 **Cost.** Up to six more streams for each such desktop. It still reports `fleet_full` only once its primary's connection has ended, because
 until then it has a slot there.

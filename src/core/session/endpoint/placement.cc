@@ -135,15 +135,15 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
     return {.destination = choose_destination(*move_cause, top_connection, *standby, now), .has_standby = true};
   }
   wait_start_time_.reset();
-  const auto has_session_slot = [primary](const DesktopSideConnection& connection) {
-    return &connection != primary && connection.is_responsive() && connection.has_session_slot();
+  const auto has_session_slot = [](const DesktopSideConnection& connection) {
+    return connection.is_responsive() && connection.has_session_slot();
   };
   const bool is_fleet_full = top_connection == nullptr &&
                              connections_.find_connection(&DesktopSideConnection::is_responsive) != nullptr &&
                              connections_.find_connection(has_session_slot) == nullptr;
-  // A failed primary stays the primary until the session has a destination.
+  // A failed primary stays the primary until the session has a destination, and the client may not reach a free slot.
   const bool needs_slot = primary == nullptr || (move_cause && !is_planned_move(*move_cause));
-  if (is_fleet_full && needs_slot) watch_full_gateways(now);
+  if (top_connection == nullptr && needs_slot) watch_full_gateways(now);
   return {.has_standby = has_standby, .is_fleet_full = is_fleet_full && primary == nullptr};
 }
 
