@@ -10,3 +10,12 @@
 - **Cost:** A desktop that needs over 80 ms to connect to another gateway, and has no standby, takes the primary's first such stall
   for an outage.
 - **Test:** `MissingStandbyTest`.
+
+## The stream's back-off
+
+- **Found by:** Repeating the case with real processes, whose streams stay in TCP's back-off until 1.4 s.
+- **Symptom:** After 11 of 14 outages of 0.65 to 1.4 s, the session moved as `gateway_silent`, in 10 with about 88 `gateway_failed` frames.
+- **Cause:** Without a standby, only a silence of 1 s counted as the desktop's own. Its repeated dial is answered just before that.
+- **Fix:** That time is 0.75 s. In 14 more outages, no frame was `gateway_failed`. The session still moved in 11, as `gateway_silent`.
+- **Cost:** A gateway's silent failure is `connection_lost` if the desktop has no standby and needs over 230 ms to reach another gateway.
+- **Test:** `MissingStandbyBackoffTest`.

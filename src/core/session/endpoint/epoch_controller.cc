@@ -19,8 +19,9 @@ constexpr Duration kMinOutageDuration = 2 * kMaxLoneStall;
 constexpr Duration kPathWaitTimeout = 500ms;
 // A gateway follows a FinalCheckpoint with a SessionUpdate or Close at once. This covers one retransmission.
 constexpr Duration kMaxStopDelay = 300ms;
-// A desktop whose link works has reached another gateway by then, if there is one.
-constexpr Duration kIsolationTimeout = 1s;
+// A desktop whose link works has reached another gateway by then, if there is one. If an outage has dropped the dial
+// that the silence started, its repetition comes later.
+constexpr Duration kIsolationTimeout = 750ms;
 
 }  // namespace
 

@@ -50,5 +50,33 @@ TEST_P(MissingStandbyTest, SessionLeavesGatewayWhoseStreamStallsRepeatedly) {
 
 INSTANTIATE_TEST_SUITE_P(Durations, MissingStandbyTest, testing::Values(500, 700, 800, 1'000, 1'400));
 
+using MissingStandbyBackoffTest = MissingStandbyTest;
+
+// TCP's third retransmission is due after 1.4 s, so another gateway answers first.
+TEST_P(MissingStandbyBackoffTest, OutageOfTheDesktopsLinkBlamesNoGateway) {
+  const FrameIndex first_index = desktop_.session->get_next_frame_index();
+  desktop_.stall_streams(event_.gateway_id, 1'450ms);
+  desktop_.is_link_down = true;
+  fleet_.run_for(GetParam() * 1ms);
+  desktop_.is_link_down = false;
+  fleet_.run_for(3s);
+
+  EXPECT_EQ(event_.state, SessionState::active);
+  for (const auto& [index, reason] : fleet_.clients.back().loss_reasons) {
+    ASSERT_TRUE(index < first_index || reason != LossReason::gateway_failed) << "frame " << index;
+  }
+}
+
+TEST_P(MissingStandbyBackoffTest, SilenceOfOnlyThePrimaryIsItsFailure) {
+  const FrameIndex first_index = desktop_.session->get_next_frame_index();
+  desktop_.stall_streams(event_.gateway_id, 1'450ms + (GetParam() * 1ms));
+  fleet_.run_for(3s);
+
+  EXPECT_EQ(fleet_.clients.back().loss_reasons.find(first_index)->second, LossReason::gateway_failed);
+}
+
+// A shorter outage that drops the first dial also delays the answer until that dial's repetition, after 0.85 s.
+INSTANTIATE_TEST_SUITE_P(Durations, MissingStandbyBackoffTest, testing::Values(850, 1'000, 1'400));
+
 }  // namespace
 }  // namespace vuora
