@@ -19,6 +19,6 @@
 - **Fix:** The report is sent as before, and `OpenTunnel` follows it. The desktop then reports `connection_lost` if that gateway still
   answers it. A gateway that is silent towards both ends, or that resets the stream, is still `gateway_failed`.
 - **Cost:** A cut between a gateway and only its tunnelled clients is `connection_lost` too. The session still moves, as
-  `client_report`. Both ends need this release.
+  `client_report` (`LateTunnelHandshakeTest.KnownBugStalledStreamMovesItsSession`). Both ends need this release.
 - **Test:** `SlowTunnelHandshakeTest`. Of 16 real sessions at 150 and 250 ms, 13 had no `gateway_failed`. The other three also moved as
   `gateway_degraded`, on a host with a load average near 100, which probably caused that move and its 1, 1 and 100 such frames.

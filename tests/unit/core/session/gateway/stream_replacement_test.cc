@@ -196,43 +196,57 @@ TEST(DistantTunnelTest, RedialsInTimeForHandshakeBeforeTheFailureReport) {
 }
 
 /// The parameter is the client's one-way delay in milliseconds.
-using SlowTunnelHandshakeTest = testing::TestWithParam<int>;
+class SlowTunnelHandshakeTest : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    fleet_.client_delay = GetParam() * 1ms;
+    client_.is_tunnelled = true;
+    fleet_.run_for(8s);
+    first_gateway_id_ = desktop_.last_event.gateway_id;
+  }
 
-// Until the new stream's handshake completes, an MTU black hole looks like a failed gateway to the client.
+  /// Until the new stream's handshake completes, an MTU black hole looks like a failed gateway to the client.
+  void stall_tunnel() {
+    const std::size_t connection_count = client_.get_connection_count();
+    client_.unreachable_gateway_id = first_gateway_id_;
+    client_.stall_streams(first_gateway_id_, 1h);
+    while (client_.get_connection_count() == connection_count) fleet_.run_for(1ms);
+    fleet_.run_for(4 * fleet_.client_delay);  // TCP and TLS.
+    client_.unreachable_gateway_id.reset();
+    fleet_.run_for(5s);
+  }
+
+  TestFleet fleet_{2};
+  FleetDesktop& desktop_ = fleet_.start_desktop();
+  FleetClient& client_ = fleet_.start_client();
+  GatewayId first_gateway_id_ = 0;
+};
+
 TEST_P(SlowTunnelHandshakeTest, StalledStreamBlamesNoGatewayIfTheHandshakeOutlastsTheFailureReport) {
-  TestFleet fleet(2);
-  fleet.client_delay = GetParam() * 1ms;
-  const FleetDesktop& desktop = fleet.start_desktop();
-  FleetClient& client = fleet.start_client();
-  client.is_tunnelled = true;
-  fleet.run_for(8s);
-  const std::size_t connection_count = client.get_connection_count();
-  client.unreachable_gateway_id = desktop.last_event.gateway_id;
-  client.stall_streams(desktop.last_event.gateway_id, 1h);
-  while (client.get_connection_count() == connection_count) fleet.run_for(1ms);
-  fleet.run_for(4 * fleet.client_delay);  // TCP and TLS.
-  client.unreachable_gateway_id.reset();
-  fleet.run_for(5s);
+  stall_tunnel();
 
-  for (const SessionStatistics& statistics : {client.session->get_statistics(), desktop.session->get_statistics()}) {
+  for (const SessionStatistics& statistics : {client_.session->get_statistics(), desktop_.session->get_statistics()}) {
     EXPECT_EQ(statistics.lost_frame_counts[LossReason::gateway_failed], 0);
     EXPECT_GT(statistics.lost_frame_counts[LossReason::connection_lost], 0);
   }
 }
 
 TEST_P(SlowTunnelHandshakeTest, GatewayThatIsSilentTowardsBothEndsHasFailed) {
-  TestFleet fleet(2);
-  fleet.client_delay = GetParam() * 1ms;
-  const FleetDesktop& desktop = fleet.start_desktop();
-  FleetClient& client = fleet.start_client();
-  client.is_tunnelled = true;
-  fleet.run_for(8s);
-  fleet.set_gateway_cut(desktop.last_event.gateway_id, true);
-  fleet.run_for(3s);
+  fleet_.set_gateway_cut(first_gateway_id_, true);
+  fleet_.run_for(3s);
 
-  EXPECT_GT(client.session->get_statistics().lost_frame_counts[LossReason::gateway_failed], 0);
+  EXPECT_GT(client_.session->get_statistics().lost_frame_counts[LossReason::gateway_failed], 0);
 }
 
+using LateTunnelHandshakeTest = SlowTunnelHandshakeTest;
+
+TEST_P(LateTunnelHandshakeTest, KnownBugStalledStreamMovesItsSession) {
+  stall_tunnel();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(desktop_.last_event.gateway_id, first_gateway_id_), "first_gateway_id_");
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, LateTunnelHandshakeTest, testing::Values(250));
 INSTANTIATE_TEST_SUITE_P(Delays, SlowTunnelHandshakeTest, testing::Values(150, 200, 250));
 
 class LastSlotTest : public testing::Test {
