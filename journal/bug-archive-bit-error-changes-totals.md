@@ -30,7 +30,16 @@ of `ledger_history` in SQLite, in two runs each on a loaded machine:
 | The fleet, for a day | 1.4-1.5 | 1.5-1.6 |
 | The fleet, for the month | 9.0-9.4 | 11.9-12.2 |
 
-The added time is on one thread. PostgreSQL and the uploads were not measured.
+The added time is on one thread. The uploads were not measured.
+
+The check of the bounds, on 4 days in SQLite and 2 in PostgreSQL, in seconds of wall time over three alternating runs on a loaded machine:
+
+| Query | SQLite before | After | PostgreSQL before | After |
+| --- | --- | --- | --- | --- |
+| One account | 0.05 | 0.05-0.06 | 0.13-0.14 | 0.14-0.17 |
+| The fleet, for a day from midnight | 0.36-0.47 | 0.48-0.59 | 0.25-0.29 | 0.31-0.33 |
+| The fleet, for all days | 1.0-1.4 | 1.3-1.9 | 0.52-0.55 | 0.51-0.57 |
+| The fleet, from 08:00 to 18:00 | 0.33-0.41 | 0.64-0.79 | 0.29-0.34 | 2.0-2.6 |
 
 **Limits.** Still unchecked: the records of earlier releases, and their rows under an account filter; an account filter of a role that
 cannot read `ledger_accounts`; a gateway filter on history that another gateway has copied; the fleet's range, for a bound of a connection without
@@ -39,4 +48,5 @@ an entry on the adjacent day; and an inner minute that moves to an unused one or
 **Test.** `StoredFormatTest.AnyChangedBitOfAnArchivedRecordIsDetected`, `SqlArchiveTest.ChangedAccountIsDetected`, `ChangedMinuteIsDetected`,
 `RangeDetectsABoundThatHasMovedIntoIt`, `FilterDetectsARowWithAChangedAccount`,
 `FilterDetectsARowWithAChangedSessionGatewayOrMinute` and `SqliteArchiveTest.FilterDetectsADamagedIndex`.
+`KnownBugInnerMinuteWithAChangedKeyCountsInTheNextMinute` is expected to fail: only a scan of all minutes would find that row.
 `KnownBugFilterSkipsAChangedRowOfAnEarlierRelease` is expected to fail: release 0.2.0 stores the account only once, with no checksum.

@@ -31,7 +31,8 @@ Further independent tests, and a reading of that fix, found these omissions:
 | The target's role is restricted | The source was not followed, because the target records no progress. | A removal repeats the copy if the target lacks that gateway's newest watermark. |
 | A fast clock is corrected | The copied, later progress passed for a move. | The latest progress of a run counts. |
 
-**Rejected.** Copying each new upload at once makes every moved gateway copy the log of every other one, and still leaves a delay.
+**Rejected.** Copying each new upload at once makes every moved gateway copy the log of every other one, and still leaves a delay. Requiring the source
+at every move would fail queries after each failover to a standby with a new URI.
 
 **Cost.** While the check continues, each gateway reads both archives' progress once a minute, and so does each `vuora ledger`, which can wait 3 s for
 a server that has just gone. Queries fail for up to a minute after a replacement. The previous archive must

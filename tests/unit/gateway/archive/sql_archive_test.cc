@@ -191,6 +191,15 @@ TEST_P(SqlArchiveTest, RangeDetectsABoundThatHasMovedIntoIt) {
   }
 }
 
+// The connection then equals one that has no entry in that minute.
+TEST_P(SqlArchiveTest, KnownBugInnerMinuteWithAChangedKeyCountsInTheNextMinute) {
+  write_connection(kIdentity, "acme");
+  execute_sql(fmt::format("UPDATE ledger_minutes SET session_id = session_id + 1 WHERE minute = {}",
+                          (kFirstMinute + 4min).time_since_epoch().count()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = query_totals({}, {GroupColumn::minute}), ArchiveError),
+                          "throws nothing");
+}
+
 TEST_P(SqlArchiveTest, FilterDetectsARowWithAChangedAccount) {
   write_connection(kIdentity, "acme");
   execute_sql("UPDATE ledger_connections SET account = 'acmd'");
