@@ -73,6 +73,10 @@ void GatewayRanking::record_failure(const DialTarget& target, Timestamp dial_tim
   const Duration backoff = kMinBackoff * (1 << std::min(entry->failure_count++, kMaxBackoffExponent));
   const auto percent = 50 + static_cast<int>(jitter_generator_() % 51);
   entry->retry_time = dial_time + backoff * percent / 100;
+  if (entry->target.gateway_id) return;
+  // The back-off has passed when a dial times out, so silent seeds would otherwise fill every search.
+  const auto position = entries_.begin() + (entry - entries_.data());
+  std::rotate(position, position + 1, entries_.end());
 }
 
 void GatewayRanking::clear_failures(const DialTarget& target, Timestamp retry_time) {

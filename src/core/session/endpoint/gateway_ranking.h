@@ -42,6 +42,7 @@ class GatewayRanking {
   [[nodiscard]] std::optional<GatewayId> get_preferred_gateway() const { return preferred_gateway_; }
 
   /// Delays the next dial of `target`, exponentially and with jitter, counted from the failed connection's `dial_time`.
+  /// A seed address also moves behind the other seeds.
   void record_failure(const DialTarget& target, Timestamp dial_time);
   /// Clears the failures of `target`, which may be dialled again from `retry_time`.
   void clear_failures(const DialTarget& target, Timestamp retry_time);

@@ -160,6 +160,35 @@ TEST(GatewaySearchTest, ClientRedialsItsPrimaryIfTheOtherGatewayCannotTakeTheSes
   EXPECT_EQ(client.last_event.epoch, 2);
 }
 
+TEST(GatewaySearchTest, FailedSeedIsDialledAfterTheOtherSeeds) {
+  GatewayRanking ranking({.seed_addresses = {"first", "second", "third"}}, Role::client);
+
+  ranking.record_failure({.address = "first"}, Timestamp{});
+
+  std::vector<std::string> addresses;
+  for (const GatewayRanking::Entry& entry : ranking.get_entries()) addresses.push_back(entry.target.address);
+  EXPECT_EQ(addresses, (std::vector<std::string>{"second", "third", "first"}));
+}
+
+TEST(GatewaySearchTest, KnownBugRunningSessionKeepsDiallingAFullFleet) {
+  constexpr GatewayId kGatewayCount = 6;
+  TestFleet fleet(kGatewayCount, 1);
+  const std::vector<GatewayId> ranked_ids = rank_gateways(kGatewayCount);
+  for (const GatewayId gateway_id : std::span(ranked_ids).subspan(1)) {
+    ASSERT_TRUE(fleet.get_gateway(gateway_id).get_core().acquire_session_slot());
+  }
+  fleet.start_desktop();
+  const FleetClient& client = fleet.start_client();
+  fleet.run_for(5s);
+  const FakeLedger& ledger = fleet.get_gateway(ranked_ids.back()).get_ledger();
+  const std::size_t slot_count = ledger.slot_count;
+
+  fleet.run_for(12s);
+
+  EXPECT_EQ(client.last_event.state, SessionState::active);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.slot_count, slot_count), "slot_count");
+}
+
 TEST(GatewaySearchTest, DesktopThatHasLongAwaitedItsUserStaysWithFourGateways) {
   TestFleet fleet(8);
   const FleetDesktop& desktop = fleet.start_desktop();
