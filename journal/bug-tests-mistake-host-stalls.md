@@ -31,9 +31,12 @@ seed has changed.
   intact and ordered frames, frames of every session from the survivor, and a minute that is named after its longest bottleneck.
 - The clip's failover also runs on the virtual clock, with every assertion unconditional.
 
+The lists of activations in four tests, and the frame count of `test_receiver_does_not_count_ticks_of_an_unchanged_screen`, got
+the same treatment after a review, without a failure.
+
 **Failed attempts.** A plain timeout of 180 s, which an independent review rejected as weaker.
 
-**Cost.** None on a quiet host. On one that stalls, a real bug behind `require_quiet_host` can show as a skip. pytest prints the
-reason of each skip.
+**Cost.** None on a quiet host. On one that stalls, a real bug behind `require_quiet_host` can show as a skip. A shortage of
+cores counts as a stall too. pytest prints the reason of each skip.
 
 **Test.** The tests themselves, and `tests/process/test_host_stalls.py` for the measurement

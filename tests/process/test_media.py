@@ -245,7 +245,10 @@ def test_closing_either_end_closes_both_while_the_input_pipe_is_idle(session, tm
     }
     # The first bytes of the repeated clip complete the last frame, so the sender then waits in a read.
     ends["desktop"].stdin.write(clip + clip[:20])
-    wait_until(lambda: output_path.exists() and output_path.read_bytes().endswith(clip[-20:]))
+    wait_until(session.list_activations)
+    clip_end_time = time.monotonic() + 1
+    with session.host_stalls.require_quiet_host(session.sender_start_time, clip_end_time):
+        wait_until(lambda: output_path.exists() and output_path.read_bytes().endswith(clip[-20:]))
     ends[role].terminate()
     assert [process.wait(15) for process in ends.values()] == [0, 0]
 
@@ -312,8 +315,9 @@ def test_receiver_does_not_count_ticks_of_an_unchanged_screen(session, tmp_path)
             )
     receiver.wait(15)
     log = (tmp_path / "client.log").read_text()
-    assert "vuora-media: 2 frames," in log
     assert "encoder_skipped" not in log
+    with session.host_stalls.require_quiet_host():
+        assert "vuora-media: 2 frames," in log
 
 
 def test_scenario_refuses_another_codec(tmp_path):

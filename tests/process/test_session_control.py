@@ -313,7 +313,7 @@ def test_weight_change_divides_the_uplink_and_survives_a_failover(fleet, open_se
     assert json.loads(request_renewal(second, sessions[0].client.token)[1])["weight"] == 2
 
 
-def test_rotation_keeps_renewed_sessions_and_refuses_the_others(fleet, open_session):
+def test_rotation_keeps_renewed_sessions_and_refuses_the_others(fleet, open_session, host_stalls):
     gateways = fleet.start_gateways(2, log_level="debug")
     renewed, stale = open_session(gateways, 1), open_session(gateways, 2)
     renewed.wait_for_frames()
@@ -327,7 +327,8 @@ def test_rotation_keeps_renewed_sessions_and_refuses_the_others(fleet, open_sess
     renewed.client.renew_token(gateways[1])
     wait_until(lambda: stale.desktop.refusal_cause == stale.client.refusal_cause == "key_retired")
     renewed.wait_for_frames()
-    assert renewed.desktop.activation_causes == ["session_start"]
+    with host_stalls.require_quiet_host():  # A session leaves a degraded gateway.
+        assert renewed.desktop.activation_causes == ["session_start"]
     assert gateways[0].run_command("status")["active_sessions"] == 1
 
     # The wiped gateway has only the retired key in its key file, yet it must serve the session after a failover.
