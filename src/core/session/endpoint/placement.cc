@@ -45,6 +45,10 @@ bool is_available(const DesktopSideConnection& connection) {
   return connection.get_availability() == Availability::available;
 }
 
+bool offers_session_slot(const DesktopSideConnection& connection) {
+  return connection.is_responsive() && connection.has_session_slot();
+}
+
 }  // namespace
 
 Placement::Placement(ConnectionSet<DesktopSideConnection>& connections, std::uint64_t seed)
@@ -135,12 +139,9 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
     return {.destination = choose_destination(*move_cause, top_connection, *standby, now), .has_standby = true};
   }
   wait_start_time_.reset();
-  const auto has_session_slot = [](const DesktopSideConnection& connection) {
-    return connection.is_responsive() && connection.has_session_slot();
-  };
   const bool is_fleet_full = top_connection == nullptr &&
                              connections_.find_connection(&DesktopSideConnection::is_responsive) != nullptr &&
-                             connections_.find_connection(has_session_slot) == nullptr;
+                             connections_.find_connection(offers_session_slot) == nullptr;
   // A failed primary stays the primary until the session has a destination, and the client may not reach a free slot.
   const bool needs_slot = primary == nullptr || (move_cause && !is_planned_move(*move_cause));
   if (top_connection == nullptr && needs_slot) watch_full_gateways(now);
@@ -204,6 +205,10 @@ std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool h
   if (move_cause == MoveCause::session_start && duration < kFirstDialTimeout) return 1;
   const Duration sweep_time = duration - kFirstSweepDelay - from_seconds(to_seconds(kSweepDelaySpread) * dial_order_);
   const Duration sweep_interval = sweep_time < kFrequentSweepPeriod ? kSweepInterval : kLongWaitSweepInterval;
+  // A sweep leaves the gateways that it releases in a long back-off, and they may now be the only usable ones.
+  const bool had_slot_offer =
+      std::exchange(has_slot_offer_, connections_.find_connection(offers_session_slot) != nullptr);
+  if (sweep_time >= 0ns && had_slot_offer && !has_slot_offer_) connections_.get_ranking().cancel_backoff();
   if (sweep_time >= 0ns && sweep_time % sweep_interval < kSweepDuration &&
       connections_.find_connection(&DesktopSideConnection::reaches_peer) == nullptr) {
     return ConnectionSet<DesktopSideConnection>::kMaxSearchWidth;

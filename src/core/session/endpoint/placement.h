@@ -76,6 +76,7 @@ class Placement {
   Timestamp rejoin_deadline_ = Timestamp::min();
   Timestamp replacement_dial_time_ = Timestamp::min();
   Duration client_round_trip_{};
+  bool has_slot_offer_ = false;  // At the last update of a search.
   Timestamp activation_time_;
   Timestamp search_deadline_ = Timestamp::min();
   Timestamp standby_dial_time_ = Timestamp::min();

@@ -189,6 +189,27 @@ TEST(GatewaySearchTest, KnownBugRunningSessionKeepsDiallingAFullFleet) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.slot_count, slot_count), "slot_count");
 }
 
+TEST(GatewaySearchTest, WaitingDesktopReturnsToReleasedGatewaysWhenItsOwnDrain) {
+  constexpr GatewayId kGatewayCount = 7;
+  TestFleet fleet(kGatewayCount);
+  const FleetDesktop& desktop = fleet.start_desktop();
+  for (const std::size_t connection_count : {std::size_t{kGatewayCount}, std::size_t{4}}) {
+    const Timestamp deadline = fleet.get_time() + 15s;
+    while (desktop.get_connection_count() != connection_count && fleet.get_time() < deadline) fleet.run_for(10ms);
+    ASSERT_EQ(desktop.get_connection_count(), connection_count);
+  }
+
+  // The first connection that an end releases, here the fifth, has no back-off.
+  const std::vector<GatewayId> ranked_ids = rank_gateways(kGatewayCount);
+  for (const GatewayId gateway_id : std::span(ranked_ids).first(5)) {
+    fleet.get_gateway(gateway_id).get_core().start_drain();
+  }
+  const FleetClient& client = fleet.start_client();
+  fleet.run_for(2s);
+
+  EXPECT_EQ(client.last_event.state, SessionState::active);
+}
+
 TEST(GatewaySearchTest, DesktopThatHasLongAwaitedItsUserStaysWithFourGateways) {
   TestFleet fleet(8);
   const FleetDesktop& desktop = fleet.start_desktop();
