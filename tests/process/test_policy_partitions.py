@@ -98,11 +98,12 @@ def test_change_follows_an_earlier_one_after_its_gateway_restarts(fleet):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="creating a network namespace needs root")
-def test_peers_without_a_route_count_as_silent(fleet):
+@pytest.mark.parametrize("actions", [("unreachable", "unreachable"), ("blackhole", "prohibit")], ids="-".join)
+def test_peers_without_a_route_count_as_silent(fleet, actions):
     with enter_network_namespace():
         isolated, *others = fleet.start_hosts(3)
-        for gateway in others:
-            run_ip(f"rule add priority 1 dport {gateway.settings['peer_bind'].split(':')[1]} unreachable")
+        for gateway, action in zip(others, actions, strict=True):
+            run_ip(f"rule add priority 1 dport {gateway.settings['peer_bind'].split(':')[1]} {action}")
         run_ip("rule add priority 2 lookup local", "rule del priority 0")
         wait_until(lambda: not isolated.is_serving())
 
@@ -145,8 +146,22 @@ def test_minority_that_keeps_etcd_admits_only_with_a_database_that_the_former_pe
         departure_time = time.monotonic()
         wait_until(lambda: time.monotonic() > departure_time + 5)  # The admission timeout is 4 s.
         wait_until(lambda: request_renewal(isolated, token)[0] == (200 if is_shared else 503))
+        if is_shared:
+            postgres.apply_action("stop")
+            wait_until(lambda: request_renewal(isolated, token)[0] == 503)
         isolated.call_api("POST", "/v1/policy/accept")
         wait_until(lambda: request_renewal(isolated, token)[0] == 200)
+
+
+def test_gateway_without_etcd_and_postgres_does_not_admit_beside_one_silent_peer(etcd, postgres, fleet):
+    gateways = [fleet.add_gateway(archive=postgres.urls[0], etcd_endpoints=etcd.urls) for _ in range(2)]
+    isolated, peer = fleet.start_together(gateways)
+    wait_until(lambda: isolated.get_member_ids() == [0, 1])
+    etcd.apply_action("stop")
+    postgres.apply_action("stop")
+    with pause_gateways([peer]):
+        wait_until(lambda: not isolated.is_serving())
+    wait_until(isolated.is_serving)
 
 
 def test_acceptance_that_precedes_the_isolation_lasts(fleet):

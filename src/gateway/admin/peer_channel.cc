@@ -115,7 +115,9 @@ class PeerMessageStream {
 };
 
 void check_peer_route(int connect_error, const char* message) {
-  if (connect_error == EHOSTUNREACH || connect_error == ENETUNREACH) throw PeerUnreachableError(message);
+  // A blackhole route gives EINVAL, a prohibit route EACCES, and a cgroup's filter EPERM.
+  constexpr std::array kRouteErrors{EHOSTUNREACH, ENETUNREACH, EINVAL, EACCES, EPERM};
+  if (std::ranges::find(kRouteErrors, connect_error) != kRouteErrors.end()) throw PeerUnreachableError(message);
 }
 
 OutgoingPeerConnection connect_to_address(const FleetMember& peer, const SocketAddress& address,

@@ -513,7 +513,7 @@ bool PolicyReplicator::has_accepted_members() const {
 }
 
 bool PolicyReplicator::is_archive_shared() const {
-  return is_postgres_uri(archive_location_) && !may_peers_use_other_archive_;
+  return is_postgres_uri(archive_location_) && !may_peers_use_other_archive_ && !has_archive_failed_;
 }
 
 std::set<GatewayId> PolicyReplicator::list_silent_former_peers() const {
@@ -528,11 +528,14 @@ std::set<GatewayId> PolicyReplicator::exclude_exempt_peers(std::set<GatewayId> i
 }
 
 void PolicyReplicator::update_isolation(std::size_t silent_count, Timestamp now) {
+  // Once this gateway's lease has ended, the last registered one confirms a change with PostgreSQL alone.
+  const bool can_peer_confirm_alone =
+      !is_membership_static_ && is_postgres_uri(archive_location_) && !fleet_.is_current();
   const std::scoped_lock lock(holders_mutex_);
   if (acceptance_time_ ||
       now - std::max(reconciliation_time_.load(), shared_archive_time_.load()) < kAdmissionTimeout) {
     policy_.set_isolated(false);
-  } else if ((silent_count >= 2 || !census_.has_majority()) && policy_.is_serving()) {
+  } else if ((silent_count >= (can_peer_confirm_alone ? 1U : 2U) || !census_.has_majority()) && policy_.is_serving()) {
     spdlog::warn(
         "new sessions are refused until most gateways or a shared archive answer, or you run `vuora policy accept`");
     policy_.set_isolated(true);
@@ -689,6 +692,7 @@ void PolicyReplicator::reconcile_with_archive() {
     const ArchivedPolicy state =
         reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id(), fleet_.is_alone());
     may_peers_use_other_archive_ = is_postgres_uri(archive_location_) && may_peers_use_other_archive();
+    has_archive_failed_ = false;
     if (is_archive_shared()) shared_archive_time_ = archive_attempt_time_;
     std::set<GatewayId> writer_ids;
     if (!is_synchronized && state == ArchivedPolicy::current) writer_ids = list_policy_writers(archive_location_);
@@ -698,6 +702,7 @@ void PolicyReplicator::reconcile_with_archive() {
     progress_.has_archive_answered = !is_archive_incomplete_;
     progress_.is_archive_current = state == ArchivedPolicy::current;
   } catch (const std::exception&) {
+    has_archive_failed_ = true;
     delay_retry();
     throw;
   }

@@ -81,7 +81,7 @@ class PolicyReplicator {
   [[nodiscard]] std::set<GatewayId> exclude_exempt_peers(std::set<GatewayId> ids) const;
   /// Returns those of `former_ids` and of the current peers whose last reconciliation did not succeed.
   [[nodiscard]] std::set<GatewayId> list_unanswering_peers(std::set<GatewayId> former_ids) const;
-  /// Returns whether the archive is PostgreSQL and, when last read, all unanswering peers but one used it.
+  /// Returns whether the archive is PostgreSQL, its last read succeeded, and all unanswering peers but one used it.
   [[nodiscard]] bool is_archive_shared() const;
   /// With a fast clock, gives the peers this gateway's changes, so that theirs need not take its time while it is down.
   void announce_stop();
@@ -141,6 +141,7 @@ class PolicyReplicator {
   std::atomic<Timestamp> reconciliation_time_;
   std::atomic<Timestamp> shared_archive_time_;  // Of the last reconciliation with PostgreSQL.
   std::atomic<bool> may_peers_use_other_archive_ = false;
+  std::atomic<bool> has_archive_failed_ = false;  // At the last attempt.
   std::atomic<bool> is_in_minority_ = false;
   std::atomic<Timestamp> fast_mode_end_time_;
   std::atomic<bool> has_missed_peer_ = false;  // Since the archive was last read.
