@@ -12,9 +12,10 @@ from datetime import datetime
 
 import pytest
 
-from fleet import allocate_address
+from fleet import allocate_address, is_listening
+from isolated_network import IsolatedNetwork
 from kernel_network import enter_network_namespace, run_ip
-from lab import run_etcdctl, run_program, wait_until
+from lab import VUORA_BINARY, run_etcdctl, run_program, run_vuora, wait_until
 from test_catch_up import kill_gateways, request_renewal, revoke_session
 from test_clock_steps import SteppedGateway
 from test_policy_durability import (
@@ -22,6 +23,7 @@ from test_policy_durability import (
     issue_token,
     partition_fleet,
     pause_gateways,
+    reload_gateway,
     store_policy_tables,
 )
 
@@ -117,6 +119,50 @@ def test_peers_that_a_firewall_rejects_with_icmp_count_as_silent(fleet):
         run_program("nft", f"table inet firewall {{ chain on_input {{ {chain} }}; }}")
         wait_until(lambda: not isolated.is_serving())
         run_program("nft", "flush ruleset")
+        wait_until(isolated.is_serving)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="creating a network namespace needs root")
+def test_reset_at_another_address_does_not_hide_that_a_peer_is_unreachable(fleet):
+    with IsolatedNetwork(fleet) as network:
+        isolated, *others = gateways = [fleet.add_gateway(archive=f"archive-{index}.sqlite") for index in range(3)]
+        for gateway in gateways:
+            name = f"gateway{gateway.gateway_id}.test"
+            network.dns.addresses[name] = ["::1", "127.0.0.1"]
+            gateway.settings["peer_advertise"] = gateway.settings["peer_bind"].replace("127.0.0.1", name)
+        for gateway in gateways:
+            gateway.write_config(gateways)
+            text = gateway.config_file.read_text()
+            for peer in gateways:
+                text = text.replace(
+                    'peer_address = "' + peer.settings["peer_bind"],
+                    'peer_address = "' + peer.settings["peer_advertise"],
+                )
+            gateway.config_file.write_text(text)
+            network.start_process(VUORA_BINARY, "gateway", "--config", gateway.config_file)
+        wait_until(lambda: is_listening(isolated.settings["admin_bind"]) and isolated.is_serving())
+        wait_until(lambda: isolated.call_api("GET", "/v1/fleet")["reachable_gateways"] == 3)
+        ports = ", ".join(gateway.settings["peer_bind"].split(":")[1] for gateway in others)
+        network.add_firewall_rule(f"ip daddr 127.0.0.1 tcp dport {{ {ports} }} reject", "input")
+        wait_until(lambda: not isolated.is_serving())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a peer may be another fleet's gateway")
+def test_peers_that_share_no_key_count_as_silent(fleet):
+    isolated, *others = fleet.start_hosts(3)
+    key_file = fleet.directory / "cluster.key"
+    # A stall can make the peers time out, so only a refusal in each attempt counts.
+    for _ in range(3):
+        old_lines = key_file.read_text().splitlines(keepends=True)
+        run_vuora("key", "generate", key_file)
+        lines = key_file.read_text().splitlines(keepends=True)
+        for text in "".join(lines), "".join(line for line in lines if line not in old_lines):
+            key_file.write_text(text)
+            for gateway in others:
+                reload_gateway(gateway)
+        wait_until(lambda: read_reconciliation_age(isolated) > 6)
+        assert not isolated.is_serving()
+        reload_gateway(isolated)
         wait_until(isolated.is_serving)
 
 
@@ -286,6 +332,17 @@ def test_end_does_not_take_the_time_of_a_stopped_fast_clock(etcd, fleet, uses_et
     assert not all(is_end_postdated() for _ in range(10))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a gateway with a fast clock announces its stop")
+def test_end_does_not_take_the_time_of_a_running_fast_clock_after_another_gateway_has_stopped(fleet):
+    host, (origin, stopped) = start_with_stepped_gateway(fleet, 2)
+    host.set_offset("+10m")
+    origin.call_api("POST", "/v1/sessions/0/end")  # The replies report the clocks.
+    stopped.stop_process()
+    for session_id in range(1, 11):
+        end = origin.call_api("POST", f"/v1/sessions/{session_id}/end")
+        assert datetime.fromisoformat(end["time"]).timestamp() < time.time() + 300
+
+
 def restart_without_etcd(fleet, gateway):
     gateway.stop_process()
     gateway.settings["etcd_endpoints"] = ["http://" + allocate_address()]
@@ -299,6 +356,22 @@ def test_peer_that_has_lost_etcd_confirms_a_change(etcd, fleet):
     restart_without_etcd(fleet, peer)
     wait_until(lambda: origin.get_member_ids() == [0])
     wait_until(lambda: origin.send_request("POST", "/v1/sessions/7/revoke")[0] == 200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="peers do not pass on the members of the fleet")
+def test_gateway_without_etcd_gets_a_change_after_its_peers_have_been_replaced(etcd, fleet):
+    isolated, replaced = fleet.start_hosts(2, etcd_endpoints=etcd.urls)
+    wait_until(lambda: isolated.get_member_ids() == replaced.get_member_ids() == [0, 1])
+    restart_without_etcd(fleet, isolated)
+    wait_until(lambda: isolated.is_serving() and replaced.get_member_ids() == [1])
+    added = [fleet.add_gateway(archive=f"added-{index}.sqlite", etcd_endpoints=etcd.urls) for index in range(2)]
+    fleet.start_together(added)
+    replaced.stop_process()
+    wait_until(lambda: added[0].get_member_ids() == [2, 3])
+    token = revoke_session(added[0])
+    revocation_time = time.monotonic()
+    wait_until(lambda: time.monotonic() > revocation_time + 2)  # Gateways reconcile every second.
+    assert request_renewal(isolated, token)[0] == 403
 
 
 @pytest.mark.parametrize("are_peers_silent", [False, True])

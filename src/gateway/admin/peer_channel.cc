@@ -152,8 +152,9 @@ OutgoingPeerConnection connect_to_peer(const FleetMember& peer, std::span<const 
   if (host.addresses.empty()) throw std::runtime_error(message);
   for (SocketAddress& address : host.addresses) address.port = port;
   std::unique_lock lock(mutex);
-  std::ranges::stable_partition(host.addresses, std::bind_front(std::equal_to(), last_addresses[peer.peer_address]));
+  const SocketAddress last_address = last_addresses[peer.peer_address];
   lock.unlock();
+  std::ranges::stable_partition(host.addresses, std::bind_front(std::equal_to(), last_address));
   std::exception_ptr error;
   std::exception_ptr route_error;
   for (const SocketAddress& address : host.addresses) {
@@ -165,7 +166,8 @@ OutgoingPeerConnection connect_to_peer(const FleetMember& peer, std::span<const 
     } catch (const PeerTimeoutError&) {
       error = std::current_exception();
     } catch (const PeerUnreachableError&) {
-      route_error = std::current_exception();
+      // The peer may never have listened at another address, so a reset there does not show that it has stopped.
+      (address == last_address ? error : route_error) = std::current_exception();
     } catch (const std::runtime_error&) {
       if (!error) error = std::current_exception();
     }
