@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import ScenarioRun
+from lab import ScenarioRun, wait_until
 
 pytestmark = pytest.mark.sanitizer
 
@@ -91,8 +91,8 @@ def test_workers_of_a_starved_thread_are_taken_over(tmp_path):
     """
     run = ScenarioRun(tmp_path / "run", STORM_SCENARIO)
     run.wait_until_started()
+    wait_until(lambda: len(find_worker_thread_ids(run)) == WORKER_COUNT)  # Each thread sets its own name.
     thread_ids = find_worker_thread_ids(run)
-    assert len(thread_ids) == WORKER_COUNT
     cores = {min(os.sched_getaffinity(thread_ids[0]))}
     with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as busy_loop:
         try:

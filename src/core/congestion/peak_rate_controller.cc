@@ -73,6 +73,18 @@ WireBytes PeakRateController::start_probing(Timestamp now) {
   return prober_.start_probing();
 }
 
+/// A delay of a few probes imitates a shaper. Only a flow that exceeds the supposed bucket refutes it, which one whose
+/// keyframes expire never does.
+void PeakRateController::verify_startup_shaper(Timestamp now) {
+  const Timestamp deadline = probing_deadline_;
+  if (!is_shaped() || is_probing_ || now >= deadline || std::exchange(has_verified_shaper_, true)) return;
+  previous_rate_ = get_drain_rate();
+  shaper_ = {};
+  shaper_.set_min_line_rate(min_line_rate_);
+  first_train_size_ = start_probing(now);
+  probing_deadline_ = deadline;
+}
+
 WireRate PeakRateController::get_proven_rate() const {
   if (is_shaped()) return get_rate();
   return std::max(previous_rate_, prober_.get_line_rate() < kFastLineRate ? prober_.get_proven_rate() : WireRate{});

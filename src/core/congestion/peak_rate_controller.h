@@ -68,6 +68,8 @@ class PeakRateController {
     unproven_gain_ = std::max(unproven_gain_, previous_unproven_gain_);
     has_fallen_ = false;
   }
+  /// Measures a new path once more if it seems shaped, provided that the settling time permits it.
+  void verify_startup_shaper(Timestamp now);
   /// Call when a radio's hold has released less than the flow had queued.
   void handle_missed_hold_cycle(WireRate delivery_rate);
   /// Sets `peak_rate`, `unproven_gain`, `max_peak_rate`, `shaper_rate`, `pacing_rate` and `max_own_queue`.
@@ -123,6 +125,7 @@ class PeakRateController {
   Duration undelayed_duration_{};      // For which the flow has filled its rate, and the link has not delayed it.
   bool is_probing_ = false;
   bool has_fallen_ = false;
+  bool has_verified_shaper_ = false;
 };
 
 }  // namespace vuora

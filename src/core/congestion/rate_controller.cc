@@ -133,6 +133,7 @@ void RateController::handle_failed_recovery(Timestamp now) {
   if (!peak_.is_shaped() && peak_.compute_upper_bound(delays_) > kMinResumeLinkRate) {
     peak_.limit_fall(std::min(peak_.get_rate() * 2, kMinResumeLinkRate));
   }
+  peak_.verify_startup_shaper(now);
   backlog_.handle_failed_recovery(delays_, now);
   peak_.limit_fall(backlog_.get_min_peak_rate(peak_.get_max_rate()));
   update_decision(delays_.get_queue_delay());

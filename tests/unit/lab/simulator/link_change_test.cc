@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <fmt/format.h>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -22,6 +23,20 @@ TEST(LinkChangeTest, CursorOfIdleScreenRegainsItsRateAfterDip) {
     events = [{ at_s = 5, action = "set_link", group = "a", capacity_mbps = 0.5 },
               { at_s = 7, action = "set_link", group = "a", capacity_mbps = 100 }])");
   EXPECT_LT(read_first_summary_row(run, "message_delay")["p50_ms"], 1);
+}
+
+TEST(LinkChangeTest, FixedKeyframesArriveAfterBriefDipDuringFirstProbes) {
+  for (int start_ms = 100; start_ms <= 180; start_ms += 20) {
+    const SimulatedRun run(fmt::format(R"(
+      duration_s = 4
+      warmup_s = 3
+      cluster.uplink_mbps = 40
+      groups = [{{ name = "a", session_count = 4, trace = "traces/idle.csv", adaptive = false, keyframe_bytes = 80000 }}]
+      events = [{{ at_s = 0.{}, action = "set_link", group = "a", capacity_mbps = 2 }},
+                {{ at_s = 0.{}, action = "set_link", group = "a", capacity_mbps = 1000 }}])",
+                                       start_ms, start_ms + 30));
+    EXPECT_GT(read_first_summary_row(run, "picture")["min_session_fps"], 50) << "start_ms = " << start_ms;
+  }
 }
 
 TEST(LinkChangeTest, ClientThatRestartsOnDistantLinkShowsFrames) {
