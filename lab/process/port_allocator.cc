@@ -1,6 +1,7 @@
 #include "lab/process/port_allocator.h"
 
 #include <algorithm>
+#include <set>
 #include <sstream>
 
 #include "platform/io/address.h"
@@ -31,7 +32,18 @@ SocketAddress get_loopback_address(IpVersion ip_version, std::uint16_t port) {
 }  // namespace
 
 PortAllocator::PortAllocator(std::vector<std::uint16_t> saved_ports)
-    : ports_(std::move(saved_ports)), next_port_(20'480 + (kBlockSize * (generate_random<std::uint8_t>() % 128))) {}
+    : ports_(std::move(saved_ports)), next_port_(20'480 + (kBlockSize * (generate_random<std::uint8_t>() % 128))) {
+  std::set<std::uint16_t> lock_ports;
+  for (const std::uint16_t port : ports_) lock_ports.insert(port - (port % kBlockSize));
+  for (const std::uint16_t port : ports_) lock_ports.erase(port);
+  for (const std::uint16_t port : lock_ports) {
+    try {
+      block_locks_.push_back(open_tcp_listener(get_loopback_address(IpVersion::v4, port)));
+    } catch (const std::system_error&) {
+      continue;  // The saved ports may still be free, and a process that cannot bind one reports that.
+    }
+  }
+}
 
 SocketAddress PortAllocator::allocate_address(IpVersion ip_version) {
   if (returned_count_ == ports_.size()) ports_.push_back(find_free_port(ip_version));

@@ -13,8 +13,9 @@ namespace vuora {
 class PortAllocator {
  public:
   PortAllocator() = default;
-  /// The allocator returns `saved_ports` first, unchecked. It then searches from a random port above those that other
-  /// allocators start at, so that the ports are likely to be free again at a later start.
+  /// The allocator claims the free blocks of `saved_ports`, and returns those ports first, unchecked. It then searches
+  /// from a random port above those that other allocators start at, so that the ports are likely to be free again at a
+  /// later start.
   explicit PortAllocator(std::vector<std::uint16_t> saved_ports);
 
   /// Returns a loopback address whose port is free for TCP and UDP. Throws std::runtime_error if none is left.

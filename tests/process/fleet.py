@@ -1,5 +1,6 @@
 """Starts gateway processes on loopback, outside a scenario, and calls their admin API."""
 
+import collections
 import contextlib
 import http.client
 import json
@@ -13,22 +14,31 @@ from pathlib import Path
 
 from lab import VUORA_BINARY, run_program, run_vuora, wait_until
 
+# `vuora cluster` allocates from these, and binds the same ports again after a restart.
+LOCAL_CLUSTER_PORTS = range(20_480, 29_696)
+
 
 def list_candidate_ports():
-    """Returns ports that no outgoing connection and no other pytest-xdist worker takes before they are used."""
+    """Returns ports that no outgoing connection, `vuora` command or other pytest-xdist worker takes."""
     first_port, last_port = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    if first_port < LOCAL_CLUSTER_PORTS.stop:
+        last_port += 512  # `vuora cluster` then continues its search above the ephemeral range.
     worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
     # `vuora run` and `vuora service` allocate upward from 10240.
     ports = [port for port in range(12_000 + worker_index, 65_536, worker_count) if not first_port <= port <= last_port]
+    ports = [port for port in ports if port not in LOCAL_CLUSTER_PORTS]
     return random.sample(ports, len(ports))
 
 
-CANDIDATE_PORTS = iter(list_candidate_ports())
+CANDIDATE_PORTS = collections.deque(list_candidate_ports())
 
 
 def allocate_address():
-    for port in CANDIDATE_PORTS:
+    """Returns the free address that was allocated least recently."""
+    for _ in range(len(CANDIDATE_PORTS)):
+        port = CANDIDATE_PORTS.popleft()
+        CANDIDATE_PORTS.append(port)
         with contextlib.suppress(OSError), socket.socket() as probe:
             probe.bind(("127.0.0.1", port))
             return f"127.0.0.1:{port}"

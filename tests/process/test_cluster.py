@@ -12,7 +12,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from fleet import is_listening
+from fleet import CANDIDATE_PORTS, is_listening
 from lab import VUORA_BINARY, query_ledger, run_vuora, wait_until
 
 
@@ -71,6 +71,12 @@ def test_killed_gateway_is_restarted(tmp_path, open_session):
         os.kill(int(Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()), signal.SIGKILL)
         wait_until(lambda: len(session.desktop.activation_causes) > 1)
         session.wait_for_frames()
+
+
+def test_ports_are_not_among_those_of_concurrent_tests(tmp_path):
+    with run_cluster(tmp_path, "--gateway-count", "1"):
+        addresses = tomllib.loads((tmp_path / "cluster.toml").read_text())["addresses"]
+    assert {int(address.split(":")[1]) for address in addresses}.isdisjoint(CANDIDATE_PORTS)
 
 
 def test_directory_with_other_files_is_refused(tmp_path):

@@ -72,6 +72,14 @@ TEST(PortAllocatorTest, ConcurrentAllocatorsShareNoPort) {
   EXPECT_EQ(ports.size(), 300);
 }
 
+TEST(PortAllocatorTest, ClaimsTheBlocksOfSavedPorts) {
+  SocketAddress address = PortAllocator(std::vector<std::uint16_t>{}).allocate_address();
+  PortAllocator restarted(std::vector{address.port});
+  EXPECT_EQ(restarted.allocate_address().port, address.port);
+  address.port -= address.port % 64;
+  EXPECT_THROW(std::ignore = open_tcp_listener(address), std::system_error);
+}
+
 TEST(PortAllocatorTest, SkipsPortThatIsBoundForUdp) {
   PortAllocator allocator;
   SocketAddress address = allocator.allocate_address();
