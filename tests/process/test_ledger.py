@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 import tomllib
 from collections import Counter
 
@@ -14,6 +15,7 @@ from lab import PROJECT_ROOT, VUORA_BINARY, ScenarioRun, query_ledger, query_run
 
 STATES = ("sent", "delivered", "recovered", "dropped", "in_flight", "discarded")
 ETHERNET_OVERHEAD_BYTES = 38
+IP_AND_UDP_HEADER_BYTES = 28
 
 LOSSY_SCENARIO = f"""
 duration_s = 3
@@ -28,6 +30,20 @@ cursor_hz = 30
 link = {{ loss_percent = 2 }}
 """
 
+# Clients try the TCP tunnel when UDP is silent, which a stall of the host can also cause.
+UDP_OUTAGE_EVENTS = """
+[[events]]
+at_s = 0.9
+action = "set_link"
+group = "designers"
+block_udp = true
+[[events]]
+at_s = 1.5
+action = "set_link"
+group = "designers"
+block_udp = false
+"""
+
 FLEET_SCENARIO = """
 duration_s = 10
 warmup_s = 1
@@ -39,18 +55,20 @@ groups = [
 ]
 """
 
-NFTABLES_RULES = """
-table ip ledger {
-  set source_ports { type inet_service; flags dynamic; }
-  chain input { type filter hook input priority 0; add @source_ports { udp sport counter }; }
-}
+# The ports of a namespace's first `vuora run` get their counters in advance: on the packet path, the kernel allocates
+# a counter atomically, and does not count the packet if that fails.
+NFTABLES_RULES = f"""
+table ip ledger {{
+  set source_ports {{ type inet_service; counter; elements = {{ {", ".join(map(str, range(10_240, 10_304)))} }}; }}
+  chain input {{ type filter hook input priority 0; udp sport @source_ports; }}
+}}
 """
 
 # With gso_max_segs 1, the kernel splits each segmented send before nftables counts it.
 COUNTED_RUN_SCRIPT = """
 ip link set lo up gso_max_segs 1
 nft --file rules.nft
-"$0" run scenario.toml --output output >&2 || test -f output/summary.json
+"$@" run scenario.toml --output output >&2 || test -f output/summary.json
 nft --json list set ip ledger source_ports
 """
 
@@ -209,25 +227,32 @@ events = [
     assert_archive_equals_logs(run)
 
 
-def test_sent_equals_the_nftables_counters(tmp_path):
+@pytest.mark.parametrize("events", ["", UDP_OUTAGE_EVENTS], ids=["udp", "udp_outage"])
+def test_sent_equals_the_nftables_counters_and_the_captured_tunnels(tmp_path, events):
     unshare = ["unshare", "--net"] + ([] if os.geteuid() == 0 else ["--map-root-user"])
     if subprocess.run([*unshare, "true"], check=False).returncode != 0:
         pytest.skip("this user cannot create a network namespace")
     (tmp_path / "rules.nft").write_text(NFTABLES_RULES)
-    (tmp_path / "scenario.toml").write_text(LOSSY_SCENARIO)
+    (tmp_path / "scenario.toml").write_text(LOSSY_SCENARIO + events)
+    capture_command = [sys.executable, PROJECT_ROOT / "tests/process/tunnel_capture.py", "tunnels.json"]
     listing = subprocess.check_output(
-        [*unshare, "sh", "-ec", COUNTED_RUN_SCRIPT, VUORA_BINARY.resolve()],
+        [*unshare, "sh", "-ec", COUNTED_RUN_SCRIPT, "sh", *capture_command, VUORA_BINARY.resolve()],
         cwd=tmp_path,
         env=os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"},
         timeout=120,
     )
     elements = json.loads(listing)["nftables"][1]["set"]["elem"]
     counters = {element["elem"]["val"]: element["elem"]["counter"] for element in elements}
+    tunnels = json.loads((tmp_path / "tunnels.json").read_text())
     nodes_directory = tmp_path / "output/nodes"
     rows = query_ledger("--archive", nodes_directory / "archive.sqlite", "--group-by", "gateway")
     assert len(rows) == 2
     for row in rows:
         config = tomllib.loads((nodes_directory / f"gateway-{row['gateway']}.toml").read_text())
-        counter = counters[int(config["client_bind"].rpartition(":")[2])]
-        assert row["sent_datagrams"] == counter["packets"]
-        assert row["sent_bytes"] == counter["bytes"] + ETHERNET_OVERHEAD_BYTES * counter["packets"]
+        port = config["client_bind"].rpartition(":")[2]
+        counter = counters[int(port)]
+        tunnelled_sizes = tunnels.get(port, [])
+        datagram_count = counter["packets"] + len(tunnelled_sizes)
+        ip_bytes = counter["bytes"] + sum(size + IP_AND_UDP_HEADER_BYTES for size in tunnelled_sizes)
+        assert row["sent_datagrams"] == datagram_count
+        assert row["sent_bytes"] == ip_bytes + ETHERNET_OVERHEAD_BYTES * datagram_count
