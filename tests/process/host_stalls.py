@@ -1,15 +1,14 @@
 """Measures the stalls of the host, so that a test does not attribute them to the product."""
 
 import contextlib
-import os
-import threading
+import json
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pytest
 
-from lab import wait_until
-
-SLEEP_S = 0.005
 # A gateway is its sessions' bottleneck from 5% of stalls, and it remembers them for 2 s.
 MAX_QUIET_STALL_FRACTION = 0.04
 STALL_WINDOW_S = 2
@@ -18,52 +17,41 @@ MAX_TOTAL_WAIT_S = 180
 MIN_DISRUPTIVE_STALL_S = 0.1
 # Gateways and desktops remember such a stall for this long.
 RECOVERY_S = 10
-
-
-class CoreMonitor(threading.Thread):
-    """Records the intervals by which a thread that is pinned to `core` wakes late."""
-
-    def __init__(self, core, stop_event):
-        super().__init__()
-        self.core = core
-        self.stop_event = stop_event
-        self.stalls = []
-        self.wake_time = time.monotonic()
-
-    def run(self):
-        os.sched_setaffinity(threading.get_native_id(), {self.core})
-        while not self.stop_event.wait(SLEEP_S):
-            due_time, wake_time = self.wake_time + SLEEP_S, time.monotonic()
-            if wake_time - due_time > SLEEP_S:
-                self.stalls.append((due_time, wake_time))
-            self.wake_time = wake_time
-
-    def measure_stall_time(self, start_time, end_time):
-        wait_until(lambda: self.wake_time >= end_time)  # A stall is recorded at its end.
-        return sum(max(min(end, end_time) - max(start, start_time), 0) for start, end in self.stalls)
+STALL_INDEPENDENT_CAUSES = {"drain", "client_changed"}
 
 
 class HostStallMonitor:
     """Monitors every core that the test may use. All times are those of time.monotonic, and none is in the future."""
 
     def __init__(self):
+        command = [sys.executable, "-I", "-S", Path(__file__).with_name("core_monitor.py")]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.fetched_time = 0
+        self.core_stalls = self.fetch_stalls(0)
         self.start_time = time.monotonic()
-        self.stop_event = threading.Event()
-        self.cores = [CoreMonitor(core, self.stop_event) for core in os.sched_getaffinity(0)]
-        for core in self.cores:
-            core.start()
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
-        self.stop_event.set()
-        for core in self.cores:
-            core.join()
+        with self.process:
+            self.process.kill()
+
+    def fetch_stalls(self, end_time):
+        print(end_time, file=self.process.stdin, flush=True)
+        self.fetched_time = end_time
+        return json.loads(self.process.stdout.readline())
 
     def measure_stall_time(self, start_time, end_time):
         """Returns the stall time of the worst core."""
-        return max(core.measure_stall_time(start_time, end_time) for core in self.cores)
+        if end_time > self.fetched_time:
+            new_core_stalls = self.fetch_stalls(max(end_time, time.monotonic()))
+            for stalls, new_stalls in zip(self.core_stalls, new_core_stalls, strict=True):
+                stalls.extend(new_stalls)
+        return max(
+            sum(max(min(end, end_time) - max(start, start_time), 0) for start, end in stalls)
+            for stalls in self.core_stalls
+        )
 
     def measure_running_time(self, start_time, end_time=None):
         end_time = end_time or time.monotonic()
@@ -72,11 +60,25 @@ class HostStallMonitor:
     def measure_worst_window(self, start_time, end_time):
         """Returns the most stall time in any STALL_WINDOW_S between the two times."""
         self.measure_stall_time(start_time, end_time)
-        window_starts = [max(start, start_time) for core in self.cores for start, _ in core.stalls if start < end_time]
+        window_starts = [
+            max(start, start_time) for stalls in self.core_stalls for start, _ in stalls if start < end_time
+        ]
         return max(
             (self.measure_stall_time(start, min(start + STALL_WINDOW_S, end_time)) for start in window_starts),
             default=0,
         )
+
+    def assert_moves_follow_stalls(self, activations, expected_causes):
+        """Each (cause, time) in `activations` needs an expected cause, or else an earlier stall that can explain it."""
+        for cause, activation_time in activations:
+            if cause not in expected_causes:
+                assert cause not in STALL_INDEPENDENT_CAUSES, activations
+                assert self.measure_worst_window(self.start_time, activation_time) >= MIN_DISRUPTIVE_STALL_S, cause
+
+    def skip_after_stall(self, reason, start_time=None, end_time=None):
+        stall_s = self.measure_worst_window(start_time or self.start_time, end_time or time.monotonic())
+        if stall_s >= MIN_DISRUPTIVE_STALL_S:
+            pytest.skip(f"inconclusive: the host stalled for {stall_s:.2f} s within {STALL_WINDOW_S} s: {reason}")
 
     @contextlib.contextmanager
     def require_quiet_host(self, start_time=None, end_time=None):
@@ -88,10 +90,8 @@ class HostStallMonitor:
         try:
             yield
         except AssertionError as error:
-            stall_s = self.measure_worst_window(start_time or self.start_time, end_time or time.monotonic())
-            if stall_s < MIN_DISRUPTIVE_STALL_S:
-                raise
-            pytest.skip(f"inconclusive: the host stalled for {stall_s:.2f} s within {STALL_WINDOW_S} s: {error}")
+            self.skip_after_stall(error, start_time, end_time)
+            raise
 
 
 def wait_until_on_quiet_host(condition, timeout_s=30):

@@ -3,6 +3,7 @@
 import ctypes
 import functools
 import threading
+import time
 from ctypes import CFUNCTYPE, POINTER, Structure, byref, c_bool, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 
 from lab import PROJECT_ROOT, wait_until
@@ -62,6 +63,7 @@ class Endpoint:
         self.refusal_cause = None
         self.close_cause = None
         self.activation_causes = []
+        self.activations = []  # Each cause with its time.monotonic.
         self.renewal_requests = threading.Semaphore(0)
         self.handle = c_void_p()
         self.config = config  # Keeps the callbacks alive.
@@ -74,6 +76,7 @@ class Endpoint:
 
     def handle_event(self, _, event):
         if event[0].state == STATE_ACTIVE:
+            self.activations.append((event[0].cause.decode(), time.monotonic()))
             self.activation_causes.append(event[0].cause.decode())
             self.gateway_id = event[0].gateway_id
         if event[0].state == STATE_REFUSED:

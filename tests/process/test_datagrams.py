@@ -43,7 +43,10 @@ def test_loss_of_paused_client_is_recorded_as_socket_overflow(run_scenario, host
     run = run_scenario(format_scenario("video", f"receive_buffer_kb = 64\n{pause}"))
     ledger = run.read_table("ledger")
     assert count_datagrams(ledger, cause="network_loss") == 0
-    with host_stalls.require_quiet_host(*run.get_interval()):  # A stalled sender does not fill the socket.
+    start_time, _ = run.get_interval()
+    pause_ns = next(row["time_ns"] for row in run.read_table("events") if row["action"] == "pause_clients")
+    # A stalled sender does not fill the socket, and an earlier stall can lower its rate.
+    with host_stalls.require_quiet_host(start_time, start_time + pause_ns / 1e9 + 0.3):
         assert count_datagrams(ledger, cause="client_socket_overflow") > 0
 
 

@@ -1,6 +1,7 @@
 """`vuora drain` and SIGTERM, with real sessions."""
 
 import signal
+import time
 
 import pytest
 
@@ -14,8 +15,9 @@ def test_drain_moves_every_session(fleet, open_session, host_stalls, trigger):
     for session in sessions:
         session.wait_for_frames()
     drained, survivor = gateways[sessions[0].desktop.gateway_id], gateways[1 - sessions[0].desktop.gateway_id]
-    with host_stalls.require_quiet_host():  # A degraded gateway is no reserve.
-        assert survivor.run_command("status")["tolerated_gateway_failures"] == 1
+    tolerated_failure_count = survivor.run_command("status")["tolerated_gateway_failures"]
+    status_time = time.monotonic()
+    assert tolerated_failure_count <= 1
 
     if trigger == "command":
         assert survivor.run_command("drain", "--gateway", drained.gateway_id)[0]["active_sessions"] == 0
@@ -27,6 +29,9 @@ def test_drain_moves_every_session(fleet, open_session, host_stalls, trigger):
         session.wait_for_frames()
     assert survivor.get_status()["active_sessions"] == len(sessions)
     assert survivor.run_command("status")["tolerated_gateway_failures"] == 0
+    host_stalls.assert_moves_follow_stalls(sessions[0].desktop.activations[-1:], ["drain"])
+    with host_stalls.require_quiet_host(end_time=status_time):  # A degraded gateway is no reserve.
+        assert tolerated_failure_count == 1
     with host_stalls.require_quiet_host():  # Sessions leave a degraded gateway by themselves.
         assert sessions[0].desktop.activation_causes[-1] == "drain"
 

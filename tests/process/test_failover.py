@@ -170,8 +170,10 @@ def test_newest_client_takes_over_and_the_old_one_is_told_why(fleet, open_sessio
 
     assert session.replace_client(gateways[-1:]) == "replaced"
     session.wait_for_frames()
+    expected_causes = ["session_start", "client_changed"]
+    host_stalls.assert_moves_follow_stalls(session.desktop.activations, expected_causes)
     with host_stalls.require_quiet_host():  # A session also leaves a degraded gateway.
-        assert session.desktop.activation_causes == ["session_start", "client_changed"]
+        assert session.desktop.activation_causes == expected_causes
 
 
 def test_returning_gateway_process_disturbs_no_session(run_scenario):

@@ -190,12 +190,19 @@ def test_stalling_gateway_process_reports_itself_degraded_and_recovers(fleet, op
     wait_until_on_quiet_host(stall_gateway)
     assert stalling.get_status()["degradation_cause"] == "process_stalls"
     session.wait_for_frames()
-    with host_stalls.require_quiet_host():  # The host's stalls degrade the other gateway too.
-        assert session.desktop.activation_causes == ["session_start", "gateway_degraded"]
+    causes, expected_causes = list(session.desktop.activation_causes), ["session_start", "gateway_degraded"]
+    host_stalls.assert_moves_follow_stalls(session.desktop.activations, expected_causes)
+    move_end_time = time.monotonic()
 
+    placements = []
     for session_id in range(2, 8):
         new_session = open_session(gateways, session_id)
         new_session.wait_for_frames()
-        with host_stalls.require_quiet_host():
-            assert new_session.desktop.gateway_id != stalling.gateway_id
+        placements.append((new_session.desktop.gateway_id, time.monotonic()))
     wait_until_on_quiet_host(lambda: stalling.get_status()["state"] == "available")
+
+    with host_stalls.require_quiet_host(end_time=move_end_time):  # The host's stalls degrade the other gateway too.
+        assert causes == expected_causes
+    for gateway_id, placement_time in placements:
+        with host_stalls.require_quiet_host(end_time=placement_time):
+            assert gateway_id != stalling.gateway_id

@@ -1,22 +1,21 @@
 """host_stalls.py excuses only what a measured stall can explain."""
 
+import contextlib
+import math
 import os
-import subprocess
-import sys
+import signal
 import time
 
 import pytest
 
-from host_stalls import CoreMonitor, HostStallMonitor
+from host_stalls import HostStallMonitor
 
 
 def create_monitor(*core_stalls):
     """Returns a stopped monitor with one core for each list of stall intervals."""
     with HostStallMonitor() as monitor:
-        pass
-    monitor.cores = [CoreMonitor(0, monitor.stop_event) for _ in core_stalls]
-    for core, stalls in zip(monitor.cores, core_stalls, strict=True):
-        core.stalls = stalls
+        monitor.fetched_time = math.inf
+    monitor.start_time, monitor.core_stalls = 0, core_stalls
     return monitor
 
 
@@ -43,11 +42,29 @@ def test_failure_is_inconclusive_only_after_a_disruptive_stall(stalls, expected_
     assert result.type is expected_type
 
 
-def test_stopped_process_measures_the_stall():
-    assert float(subprocess.check_output([sys.executable, __file__])) > 0.25
+@pytest.mark.parametrize(
+    ("activation", "is_accepted"),
+    [
+        (("session_start", 1), True),
+        (("gateway_degraded", 1), False),
+        (("gateway_degraded", 4), True),
+        (("drain", 4), False),
+    ],
+)
+def test_unexpected_move_needs_an_earlier_stall_that_can_cause_it(activation, is_accepted):
+    with contextlib.nullcontext() if is_accepted else pytest.raises(AssertionError):
+        create_monitor([(2, 3)]).assert_moves_follow_stalls([activation], ["session_start"])
 
 
-if __name__ == "__main__":
-    with HostStallMonitor() as host_stalls:
-        subprocess.run(f"kill -STOP {os.getpid()}; sleep 0.5; kill -CONT {os.getpid()}", shell=True, check=True)
-        print(host_stalls.measure_stall_time(host_stalls.start_time, time.monotonic()))
+def test_stopped_monitor_measures_the_stall(host_stalls):
+    stop_time = time.monotonic()
+    host_stalls.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, host_stalls.process.pid, os.WSTOPPED | os.WNOWAIT)
+    time.sleep(0.5)
+    host_stalls.process.send_signal(signal.SIGCONT)
+    assert host_stalls.measure_stall_time(stop_time, time.monotonic()) > 0.25
+
+
+def test_monitor_exits_when_its_parent_closes_stdin(host_stalls):
+    host_stalls.process.stdin.close()
+    assert host_stalls.process.wait(30) == 0

@@ -171,6 +171,12 @@ def test_scenario_clip_is_bit_identical_through_loss_and_a_failover(run_scenario
     source_path = encode_clip(tmp_path / "clip.h264", H264_OPTIONS, duration_s=6)
     run = run_scenario(format_failover_scenario(source_path))
     indexes = find_source_indexes(run.output_directory / "video/0.h264", source_path)
+    assert sum(row["outcome"] == "shown" for row in run.read_table("outcomes")) <= len(indexes)
+    start_time, _ = run.get_interval()
+    capture_time = start_time + run.read_table("captured")[0]["capture_ns"] / 1e9
+    # A lost SYN takes 1 s. A stall in the handshake can add a back-off to its own duration.
+    with host_stalls.require_quiet_host(start_time, capture_time):
+        assert host_stalls.measure_running_time(start_time, capture_time) < 2
     # Each frame that expires in a stall makes the clip skip to its next keyframe, until it runs out.
     with host_stalls.require_quiet_host(*run.get_interval()):
         assert_clip_survives_failover(run.output_directory, indexes)
@@ -247,10 +253,14 @@ def test_closing_either_end_closes_both_while_the_input_pipe_is_idle(session, tm
     ends["desktop"].stdin.write(clip + clip[:20])
     wait_until(session.list_activations)
     clip_end_time = time.monotonic() + 1
-    with session.host_stalls.require_quiet_host(session.sender_start_time, clip_end_time):
-        wait_until(lambda: output_path.exists() and output_path.read_bytes().endswith(clip[-20:]))
+    has_last_frame = False
+    with contextlib.suppress(AssertionError):
+        has_last_frame = wait_until(lambda: output_path.exists() and output_path.read_bytes().endswith(clip[-20:]))
     ends[role].terminate()
-    assert [process.wait(15) for process in ends.values()] == [0, 0]
+    # The exit code is 3 if every frame expired in a stall.
+    assert {process.wait(15) for process in ends.values()} <= ({0} if has_last_frame else {0, 3})
+    with session.host_stalls.require_quiet_host(session.sender_start_time, clip_end_time):
+        assert has_last_frame
 
 
 @pytest.mark.parametrize(("cause", "exit_code"), [("broker", 3), ("signal", 0)])
@@ -316,6 +326,7 @@ def test_receiver_does_not_count_ticks_of_an_unchanged_screen(session, tmp_path)
     receiver.wait(15)
     log = (tmp_path / "client.log").read_text()
     assert "encoder_skipped" not in log
+    assert all(int(count) <= 2 for count in re.findall(r"vuora-media: (\d+) frames,", log)), log
     with session.host_stalls.require_quiet_host():
         assert "vuora-media: 2 frames," in log
 

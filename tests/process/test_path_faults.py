@@ -78,9 +78,11 @@ def test_client_replaces_its_connection_when_its_address_changes(network):
     _, client = start_session(network)
     set_source_address("198.51.100.2")
     run_ip("address delete 198.51.100.1/32 dev lo")
-    # A client that takes the change for its gateway's silence reports `gateway_silent` instead.
-    client.wait_for_event("connecting connection_closed")
+    wait_until(lambda: list_sockets("src 198.51.100.2 and dport = :443"))
     client.wait_for_frames()
+    # A client that takes the change for its gateway's silence reports `gateway_silent` instead. So may a stalled one.
+    with network.host_stalls.require_quiet_host():
+        assert client.list_times("connecting connection_closed")
 
 
 def test_connection_survives_when_only_outgoing_udp_is_blocked(network):
@@ -184,23 +186,34 @@ def test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls(network)
     network.add_firewall_rule("tcp sport 443 meta length > 576 drop", hook="input")
     wait_until(lambda: [size <= 536 for size in list_segment_sizes()] == [True, True])
     client.wait_for_frames()
-    # A gateway that the host's stalls have degraded does not get the session back.
-    with network.host_stalls.require_quiet_host():
-        assert len(set(client.list_activations()[activation_count - 1 :])) == 1
+    gateway_ids = client.list_activations()[activation_count - 1 :]
+    times = client.list_times("active")[activation_count - 1 :]
+    for gateway_id, time_s in zip(gateway_ids, times, strict=False):
+        # A gateway that the host's stalls have degraded does not get the session back.
+        with network.host_stalls.require_quiet_host(end_time=client.start_time + time_s):
+            assert gateway_id == gateway_ids[0]
 
 
 def test_first_new_tunnel_has_small_segments_although_the_client_paused_after_mtu_fell(network):
     network.start_gateways(1)
     network.add_firewall_rule("udp dport 443 drop")
     _, client = start_session(network)
+    old_ports = set(list_client_ports())
     network.add_firewall_rule("tcp dport 443 tcp option maxseg size > 536 counter")
     network.add_firewall_rule("tcp sport 443 meta length > 576 drop", hook="input")
-    time.sleep(0.2)  # The client has an unanswered request, and has not dialled yet.
+    fall_time = time.monotonic()
+    # The client then has an unanswered request, and has not dialled yet.
+    wait_until(lambda: network.host_stalls.measure_running_time(fall_time) >= 0.2)
     client.process.send_signal(signal.SIGSTOP)
     time.sleep(0.7)
+    has_dialled_before_pause = not old_ports.issuperset(list_client_ports())
     client.process.send_signal(signal.SIGCONT)
     wait_until(lambda: [size <= 536 for size in list_segment_sizes()] == [True])
-    assert "packets 0 " in run_program("nft", "list ruleset").stdout
+    # A stall can leave a segment unacknowledged, which the client takes for an outage.
+    with network.host_stalls.require_quiet_host():
+        assert "packets 0 " in run_program("nft", "list ruleset").stdout
+    if has_dialled_before_pause:
+        pytest.skip("inconclusive: the client dialled before SIGSTOP reached it")
 
 
 def test_tunnels_keep_full_segments_after_gateway_pauses(network):

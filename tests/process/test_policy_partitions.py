@@ -147,23 +147,30 @@ def test_reset_at_another_address_does_not_hide_that_a_peer_is_unreachable(fleet
         wait_until(lambda: not isolated.is_serving())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a peer may be another fleet's gateway")
-def test_peers_that_share_no_key_count_as_silent(fleet):
+class UnexpectedAdmissionError(Exception):
+    """A gateway admits sessions although it reaches no majority."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnexpectedAdmissionError, reason="such a peer may be another fleet's gateway")
+def test_peers_that_share_no_key_count_as_silent(fleet, host_stalls):
     isolated, *others = fleet.start_hosts(3)
     key_file = fleet.directory / "cluster.key"
     # A stall can make the peers time out, so only a refusal in each attempt counts.
-    for _ in range(3):
-        old_lines = key_file.read_text().splitlines(keepends=True)
-        run_vuora("key", "generate", key_file)
-        lines = key_file.read_text().splitlines(keepends=True)
-        for text in "".join(lines), "".join(line for line in lines if line not in old_lines):
-            key_file.write_text(text)
-            for gateway in others:
-                reload_gateway(gateway)
-        wait_until(lambda: read_reconciliation_age(isolated) > 6)
-        assert not isolated.is_serving()
-        reload_gateway(isolated)
-        wait_until(isolated.is_serving)
+    with host_stalls.require_quiet_host():
+        for _ in range(3):
+            old_lines = key_file.read_text().splitlines(keepends=True)
+            run_vuora("key", "generate", key_file)
+            lines = key_file.read_text().splitlines(keepends=True)
+            for text in "".join(lines), "".join(line for line in lines if line not in old_lines):
+                key_file.write_text(text)
+                for gateway in others:
+                    reload_gateway(gateway)
+            wait_until(lambda: read_reconciliation_age(isolated) > 6)
+            if isolated.is_serving():
+                raise UnexpectedAdmissionError
+            reload_gateway(isolated)
+            wait_until(isolated.is_serving)
+    host_stalls.skip_after_stall("the peers may have timed out in each attempt")
 
 
 @pytest.mark.parametrize("is_shared", [False, True])

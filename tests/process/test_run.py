@@ -110,7 +110,10 @@ events = [{at_s = 3, action = "kill_gateway", gateway = 0}, {at_s = 5, action = 
     shown = [row for row in run.read_table("outcomes") if row["outcome"] == "shown" and row["time_ns"] > 3 * SECOND_NS]
     assert {row["session_id"] for row in shown if row["gateway"] == 1} == set(range(8))
     # The sessions of a gateway that the host's stalls have degraded return to the restarted one.
-    with host_stalls.require_quiet_host(*run.get_interval()):
+    start_time, end_time = run.get_interval()
+    returned = [row for row in shown if row["gateway"] == 0 and row["time_ns"] > 5 * SECOND_NS]
+    return_time = min((start_time + row["time_ns"] / SECOND_NS for row in returned), default=end_time)
+    with host_stalls.require_quiet_host(start_time, return_time):
         assert find_last_gateways(run, after_s=3) == dict.fromkeys(range(8), 1)
 
 

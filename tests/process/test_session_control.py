@@ -327,8 +327,8 @@ def test_rotation_keeps_renewed_sessions_and_refuses_the_others(fleet, open_sess
     renewed.client.renew_token(gateways[1])
     wait_until(lambda: stale.desktop.refusal_cause == stale.client.refusal_cause == "key_retired")
     renewed.wait_for_frames()
-    with host_stalls.require_quiet_host():  # A session leaves a degraded gateway.
-        assert renewed.desktop.activation_causes == ["session_start"]
+    causes, rotation_end_time = list(renewed.desktop.activation_causes), time.monotonic()
+    host_stalls.assert_moves_follow_stalls(renewed.desktop.activations, ["session_start"])
     assert gateways[0].run_command("status")["active_sessions"] == 1
 
     # The wiped gateway has only the retired key in its key file, yet it must serve the session after a failover.
@@ -344,6 +344,8 @@ def test_rotation_keeps_renewed_sessions_and_refuses_the_others(fleet, open_sess
     secrets = [(fleet.directory / "cluster.key").read_text().split()[-1], renewed.client.token[-64:], "vuora1_"]
     secrets += [keystrokes.decode(), keystrokes.hex()]
     assert not any(secret in gateway.log_file.read_text() for secret in secrets for gateway in gateways)
+    with host_stalls.require_quiet_host(end_time=rotation_end_time):  # A session leaves a degraded gateway.
+        assert causes == ["session_start"]
 
 
 @pytest.mark.sanitizer
