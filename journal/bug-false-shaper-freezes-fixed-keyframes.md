@@ -10,7 +10,8 @@ does the same. The real runs were not instrumented, but their constant estimate 
 the tokens explain, and a flow with one expiring keyframe a second never sends that much.
 
 **Fix.** If a fixed keyframe cannot meet its deadline on a shaped link within the settling time of a new path, the gateway forgets
-the shaper and probes again, once.
+the shaper and probes again, once. It does not if the link was saturated in the last 500 ms. A first version lacked that condition,
+probed just after a real fall, and broke `fair_share` in seed 31000236.
 
 **Cost.** On a real shaper, such a session sends a second series of probes, and one keyframe at their rate.
 

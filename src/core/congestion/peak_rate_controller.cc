@@ -43,6 +43,8 @@ constexpr WireRate kMaxRiseTestRate = WireRate::from_mbps(100);
 constexpr Duration kMinHidingError = 250us;
 /// With less jitter, the short trains of PeakRateVerifier show it to a light flow at a lower cost.
 constexpr Duration kMinLightHidingJitter = 2ms;
+/// A link that was saturated within this time is still limiting the flow.
+constexpr Duration kShaperConfirmationAge = 500ms;
 
 bool has_other_flows(const DelayEstimator& delays) {
   return delays.get_timing_error() > kMinDetectableQueue / 2 + 2 * delays.get_jitter();
@@ -77,7 +79,9 @@ WireBytes PeakRateController::start_probing(Timestamp now) {
 /// keyframes expire never does.
 void PeakRateController::verify_startup_shaper(Timestamp now) {
   const Timestamp deadline = probing_deadline_;
-  if (!is_shaped() || is_probing_ || now >= deadline || std::exchange(has_verified_shaper_, true)) return;
+  const bool is_confirmed = now < shaper_.get_measurement_time() + kShaperConfirmationAge;
+  if (!is_shaped() || is_probing_ || is_confirmed || now >= deadline) return;
+  if (std::exchange(has_verified_shaper_, true)) return;
   previous_rate_ = get_drain_rate();
   shaper_ = {};
   shaper_.set_min_line_rate(min_line_rate_);

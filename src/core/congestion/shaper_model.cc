@@ -188,7 +188,7 @@ void ShaperModel::accept_measurement(const SaturationMeter::Measurement& measure
   measured_rate_ = measurement.max_rate;
   if (measurement.max_rate * kRateStep > highest_rate_) highest_rate_ = rate_;
   used_tokens_ = {.start_time = departure_time_, .size = bucket_size_, .starts_empty = true};
-  empty_time_ = verification_time_ = departure_time_;
+  empty_time_ = measurement_time_ = verification_time_ = departure_time_;
   is_rise_suspected_ = is_rise_test_due_ = false;
 }
 

@@ -33,6 +33,8 @@ class ShaperModel {
   [[nodiscard]] WireRate get_rate() const { return is_shaped() ? rate_ : kMaxCapacity; }
   /// Returns the highest rate at which the link has been saturated, or 0.
   [[nodiscard]] WireRate get_saturated_rate() const { return saturated_rate_; }
+  /// Returns when the link was last saturated at its present rate.
+  [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
   /// Returns the rate to fill. It exceeds the shaper's while the bucket lasts, because only then can a rise show.
   [[nodiscard]] WireRate compute_trial_rate() const;
 
@@ -76,6 +78,7 @@ class ShaperModel {
   Timestamp departure_time_;                     // Of the latest sample from the link.
   Timestamp suspicion_time_ = Timestamp::min();  // When the bucket was first suspected.
   Timestamp empty_time_;                         // When a sample last waited for tokens.
+  Timestamp measurement_time_ = Timestamp::min();
   Timestamp verification_time_ = Timestamp::min();
   Duration first_delay_{};       // Beyond the jitter, of the latest sample that waited behind none of this flow.
   double slow_start_count_ = 0;  // Of the consecutive bursts that the link delayed although it had been idle.
