@@ -1,5 +1,10 @@
 #include "platform/io/tcp_socket.h"
 
+#ifdef __linux__
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+#endif
+
 #include <algorithm>
 
 #include "platform/io/address.h"
@@ -85,7 +90,10 @@ Duration get_tcp_silence([[maybe_unused]] int socket) {
 
 bool has_unacknowledged_segments([[maybe_unused]] int socket) {
 #ifdef __linux__
-  return get_socket_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_unacked > 0;
+  // Unlike tcpi_unacked, this includes the bytes that the kernel could not transmit, as when it has no route.
+  int queued_size = 0;
+  check_system_call(::ioctl(socket, SIOCOUTQ, &queued_size), "read the send queue's size");
+  return queued_size > 0;
 #else
   return false;
 #endif
