@@ -10,7 +10,8 @@ returned 12 indexes that the client had shown.
 **Fix.** A desktop keeps a second link to that file, with `.predecessor` in its name, until it has saved the position at its activation. A start
 that finds this link takes the higher of the two frame positions, and nothing else from it.
 
-**Cost.** One more name in the state directory during a takeover. Windows has no such link.
+**Cost.** One more name in the state directory during a takeover.
+  [Windows was partly fixed later](bug-windows-second-open-displaces-state-file.md).
 
 **Rejected.** Removing the first link later: the predecessor removes it when it closes, and a restart would lose the admitted successor's records.
 Taking the position at the admission: an offline predecessor numbers further frames until the activation.

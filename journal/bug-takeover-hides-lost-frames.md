@@ -9,8 +9,8 @@
 - **Second fix:** At its activation, the successor writes a `ReplacementMarker` to `/dev/shm` and reads the file once more. The
   predecessor's next submission fails, and it closes as `replaced`. That costs an `open` call for each frame, and 5 to 50 ms at a
   takeover. A file lock was rejected, because it can block on NFS. The test is `tests/process/test_desktop_takeover.py`.
-- **Still open:** Later frames if the two desktops share no `/dev/shm`; one frame if the predecessor stalls inside a submission; all
-  of them on Windows, where the file is not read; and repeated indexes beyond the 512.
+- **Still open:** Later frames if the two desktops share no `/dev/shm`; one frame if the predecessor stalls inside a submission; later
+  frames on Windows; and repeated indexes beyond the 512.
 - **Test:** `FrameOutcomesTest.FramesOfOfflinePredecessorCountAsLost`, `LastFrameOfRunningPredecessorIsNoIdleTick`,
   `StateFileTest.SuccessorReadsFramesThatItsPredecessorSavesAfterTheTakeover`, and
   `KnownBugLastFramesOfRunningPredecessorCountAsIdleTicks` for what remains.

@@ -5,6 +5,6 @@
   predecessor was offline, its last frames had no outcome or the successor's.
 - **Cause:** The successor read its running predecessor's position at its activation, but only a client's report raised its index.
 - **Fix:** It adopts that position, with its idle ticks and its client.
-- **Cost:** None. Windows cannot read a predecessor's file, so the fault remains there.
+- **Cost:** None. [Windows was fixed later](bug-windows-second-open-displaces-state-file.md).
 - **Test:** `FrameOutcomesTest.SuccessorContinuesAfterItsRunningPredecessorIfItsFirstClientIsNew` and
   `SuccessorReportsTheFramesAndIdleTicksOfItsOfflinePredecessor`.

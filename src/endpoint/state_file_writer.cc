@@ -31,21 +31,11 @@ struct PredecessorCopy {
   MappedRegion region;
 };
 
-/// Undoes the takeover of an instance that no gateway has admitted. Returns the name that its predecessor's file had
-/// meanwhile.
-std::filesystem::path restore_held_file(const std::filesystem::path& path) {
-  std::filesystem::path held_path = get_held_file_path(path);
-  std::error_code ignored_error;
-  rename(held_path, path, ignored_error);  // It keeps both names if they are links to one file.
-  remove(held_path, ignored_error);
-  return held_path;
-}
-
 /// Saves in `region` the frame position of the file at `predecessor_path`, if that exists and is further. Returns
 /// whether it did.
 bool adopt_position_from_file(const std::filesystem::path& predecessor_path, SessionId session_id,
                               MappedRegion region) {
-  const auto bytes = std::make_shared<ByteVector>(read_state_region(predecessor_path));
+  const auto bytes = std::make_shared<ByteVector>(read_state_region(resolve_held_file(predecessor_path)));
   return FramePositionStore(session_id, std::move(region)).adopt_later_position({session_id, {bytes, bytes->data()}});
 }
 

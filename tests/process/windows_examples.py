@@ -1,16 +1,19 @@
 """libvuora.dll under Wine, against Linux gateways. Only scripts/test-windows runs this file."""
 
 import re
+import shutil
 import signal
 import subprocess
 
 import pytest
 
 from isolated_network import PROXY_URL, IsolatedNetwork
-from lab import PROJECT_ROOT, run_program
+from lab import PROJECT_ROOT, run_program, wait_until
 
-PROGRAM_DIRECTORY = PROJECT_ROOT / "build-windows/package/bin"
-WINE_PREFIX = PROJECT_ROOT / "build-windows/wine"
+BUILD_DIRECTORY = PROJECT_ROOT / "build-windows"
+PROGRAM_DIRECTORY = BUILD_DIRECTORY / "package/bin"
+WINE_PREFIX = BUILD_DIRECTORY / "wine"
+LIBRARY_NAMES = ("libisal.a", "libssl.lib", "libcrypto.lib")
 
 
 def list_state_files():
@@ -36,6 +39,20 @@ def network(fleet):
         for path in list_state_files():
             path.unlink()
         yield isolated_network
+
+
+@pytest.fixture(scope="module")
+def state_file_program(tmp_path_factory):
+    path = tmp_path_factory.mktemp("program") / "windows_state_file.exe"
+    sysroot = BUILD_DIRECTORY / "sysroot"
+    flags = ["-std=gnu++20", "-static", "-DFMT_HEADER_ONLY", f"-I{PROJECT_ROOT}/src", f"-isystem{sysroot}/include"]
+    libraries = [*BUILD_DIRECTORY.glob("src/*.a"), *(sysroot / "lib" / name for name in LIBRARY_NAMES)]
+    link_flags = ["-Wl,--start-group", *libraries, "-Wl,--end-group", "-lws2_32", "-lwinmm", "-fstack-protector-strong"]
+    source = PROJECT_ROOT / "tests/process/windows_state_file.cc"
+    subprocess.run(["x86_64-w64-mingw32-g++-posix", *flags, source, *link_flags, "-o", path], check=True)
+    for dll_path in PROGRAM_DIRECTORY.glob("*.dll"):
+        shutil.copy(dll_path, path.parent)
+    return path
 
 
 def test_dll_exports_exactly_the_functions_of_its_header():
@@ -91,10 +108,24 @@ def test_second_client_takes_over_the_session_and_its_state_file(network):
     first_client.wait_for_event("closed replaced")
     first_client.close_session()
     second_client.wait_for_frames()
-    assert set(list_state_files()) == paths
+    wait_until(lambda: set(list_state_files()) == paths)
     desktop.close_session()
     second_client.close_session()
     assert not list_state_files()
+
+
+def test_frame_position_survives_a_second_open(network, state_file_program, tmp_path):
+    def run_mode(path, mode):
+        process = network.start_process("wine", state_file_program, path, mode, cwd=tmp_path, stdout=subprocess.PIPE)
+        output = process.communicate(timeout=60)[0]
+        assert process.returncode == 0
+        return output
+
+    expected_indexes = {"successor": 101, "restart": 101, "refused": 101, "admitted": 51, "inactive": 101}
+    indexes = {
+        mode: int(run_mode(f"{mode}.state", mode) or run_mode(f"{mode}.state", "read")) for mode in expected_indexes
+    }
+    assert indexes == expected_indexes
 
 
 def test_client_reports_a_refused_connection(network):

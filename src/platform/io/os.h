@@ -69,13 +69,18 @@ void start_detached_thread(std::function<void()> task);
 [[nodiscard]] std::filesystem::path get_user_state_directory();
 
 using MappedRegion = std::shared_ptr<std::uint8_t>;
-/// Reads from offset 0 of the file that another mapping has kept. Leaves `bytes` unchanged on failure, and on Windows.
+/// Reads from offset 0 of the file that another mapping has kept. Leaves `bytes` unchanged on failure.
 using HeldFileReader = std::function<void(MutableByteView bytes)>;
 
-/// Returns the second name that take_over_file gives to the held file when it sets `*held_file`, except on Windows.
+/// Returns the second name that take_over_file gives to the held file when it sets `*held_file`. Windows
+/// cannot remove a link to a mapped file, so there it is a file that holds the held file's name.
 [[nodiscard]] inline std::filesystem::path get_held_file_path(const std::filesystem::path& path) {
   return absolute(path).replace_extension("held") += path.extension();
 }
+/// Returns the path at which to read the file that `held_path`, a result of get_held_file_path or a link to it, names.
+[[nodiscard]] std::filesystem::path resolve_held_file(const std::filesystem::path& held_path);
+/// Returns the held file, if there is one, to `path`. Returns get_held_file_path(path), which it has removed.
+std::filesystem::path restore_held_file(const std::filesystem::path& path);
 
 /// Maps `path` for writing, shared. A missing or empty file gets `size` zero bytes. If another mapping holds the file,
 /// that one keeps it, and `path` becomes a copy. When the result is released, the file is removed if `is_disposable`

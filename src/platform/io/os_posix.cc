@@ -113,6 +113,16 @@ std::filesystem::path get_user_state_directory() {
   return state_home != nullptr && *state_home == '/' ? state_home : find_home_directory() / ".local/state";
 }
 
+std::filesystem::path resolve_held_file(const std::filesystem::path& held_path) { return held_path; }
+
+std::filesystem::path restore_held_file(const std::filesystem::path& path) {
+  std::filesystem::path held_path = get_held_file_path(path);
+  std::error_code ignored_error;
+  rename(held_path, path, ignored_error);  // It keeps both names if they are links to one file.
+  remove(held_path, ignored_error);
+  return held_path;
+}
+
 MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
                             std::function<bool(const MappedRegion&)> is_disposable, HeldFileReader* held_file) {
   MappedRegion region = map_file(path, size);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <fstream>
 #include <thread>
 
 #include "core/base/error.h"
@@ -38,14 +39,29 @@ Handle open_exclusive_file(const std::filesystem::path& path, const std::string&
   return {file, ::CloseHandle};
 }
 
+/// Opens the file at `path` without restricting its other handles. Returns null on failure.
+Handle open_shared_file(const std::filesystem::path& path, DWORD access) {
+  HANDLE file = ::CreateFileW(path.c_str(), access, FILE_SHARE_READ | FILE_SHARE_WRITE | FILE_SHARE_DELETE, nullptr,
+                              OPEN_EXISTING, 0, nullptr);
+  return file == INVALID_HANDLE_VALUE ? nullptr : Handle(file, ::CloseHandle);
+}
+
+/// Each read opens `path` again, because an open handle would defer the file's removal by its owner.
+HeldFileReader create_held_file_reader(const std::filesystem::path& path) {
+  return [path](MutableByteView bytes) {
+    if (const Handle file = open_shared_file(path, GENERIC_READ)) {
+      DWORD read_size = 0;
+      ::ReadFile(file.get(), bytes.data(), static_cast<DWORD>(bytes.size()), &read_size, nullptr);
+    }
+  };
+}
+
 /// Returns the name that the file at `path` gets when another mapping takes `path` over. It holds the file's index.
 std::filesystem::path get_displaced_path(const std::filesystem::path& path, const std::string& operation) {
-  HANDLE handle = ::CreateFileW(path.c_str(), 0, FILE_SHARE_READ | FILE_SHARE_WRITE | FILE_SHARE_DELETE, nullptr,
-                                OPEN_EXISTING, 0, nullptr);
-  check_windows_call(handle != INVALID_HANDLE_VALUE, operation);
-  const Handle file(handle, ::CloseHandle);
+  const Handle file = open_shared_file(path, 0);
+  check_windows_call(file != nullptr, operation);
   BY_HANDLE_FILE_INFORMATION information{};
-  check_windows_call(::GetFileInformationByHandle(handle, &information), operation);
+  check_windows_call(::GetFileInformationByHandle(file.get(), &information), operation);
   const std::uint64_t index = (std::uint64_t{information.nFileIndexHigh} << 32) | information.nFileIndexLow;
   return absolute(path).replace_extension(std::to_string(index)) += path.extension();
 }
@@ -144,11 +160,44 @@ std::filesystem::path get_user_state_directory() {
   return directory;
 }
 
+std::filesystem::path resolve_held_file(const std::filesystem::path& held_path) {
+  std::u8string name;
+  std::ifstream file(held_path, std::ios::binary);
+  name.assign(std::istreambuf_iterator<char>(file), {});
+  // A power loss can leave the file empty or filled with zeros.
+  return name.empty() || name.front() == 0 ? std::filesystem::path{} : held_path.parent_path() / name;
+}
+
+std::filesystem::path restore_held_file(const std::filesystem::path& path) {
+  std::filesystem::path held_path = get_held_file_path(path);
+  const std::filesystem::path source_path = resolve_held_file(held_path);
+  std::error_code ignored_error;
+  if (is_regular_file(source_path, ignored_error)) {
+    std::filesystem::path displaced_path;
+    if (exists(path, ignored_error)) {  // The instance that no gateway has admitted may still map it.
+      displaced_path = get_displaced_path(path, "cannot replace " + path.string());
+      ::MoveFileW(path.c_str(), displaced_path.c_str());
+    }
+    if (::MoveFileW(source_path.c_str(), path.c_str())) {
+      ::DeleteFileW(displaced_path.c_str());
+    } else {
+      ::MoveFileW(displaced_path.c_str(), path.c_str());
+    }
+  }
+  remove(held_path, ignored_error);
+  return held_path;
+}
+
 MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
                             std::function<bool(const MappedRegion&)> is_disposable, HeldFileReader* held_file) {
   const std::string operation = "cannot map " + path.string();
   Handle file = open_exclusive_file(path, operation);
-  if (held_file != nullptr && !file) *held_file = [](MutableByteView /*bytes*/) {};
+  if (held_file != nullptr && !file) {
+    const std::filesystem::path source_path = get_displaced_path(path, operation);
+    *held_file = create_held_file_reader(source_path);
+    const std::u8string name = source_path.filename().u8string();
+    std::ofstream(get_held_file_path(path), std::ios::binary) << std::string(name.begin(), name.end());
+  }
   for (; !file; file = open_exclusive_file(path, operation)) replace_with_copy(path, operation);
   LARGE_INTEGER file_size{};
   check_windows_call(::GetFileSizeEx(file.get(), &file_size), operation);

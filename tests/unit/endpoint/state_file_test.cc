@@ -282,7 +282,7 @@ TEST_F(StateFileTest, PredecessorsFileIsRemovedAfterTheActivationOrTheCloseOfIts
   }
 }
 
-// Windows has no links to a held file, whether or not a gateway admits the second instance.
+// On Windows, a held file is removed when its owner closes, even if no gateway has admitted the second instance.
 TEST_F(StateFileTest, KnownBugRestartWithoutLinksLacksTheChangesSinceASecondOpen) {
   const MappedRegion predecessor = open_state_file(path_, kOwnSessionId);
   RecordStore store(predecessor);

@@ -267,23 +267,6 @@ TEST_F(FrameOutcomesTest, SuccessorContinuesAfterItsRunningPredecessorIfItsFirst
   EXPECT_EQ(get_desktop().submitted_sizes.begin()->first, predecessor.session->get_next_frame_index());
 }
 
-// Windows does not read a running predecessor's state file.
-TEST_F(FrameOutcomesTest, KnownBugSuccessorThatCannotReadItsPredecessorRepeatsIndexesIfItsFirstClientIsNew) {
-  start_session();
-  FleetDesktop& predecessor = get_desktop();
-  predecessor.region = nullptr;
-  run_fault(start_desktop().is_paused, 500ms);
-  predecessor.frame_sizes.clear();
-  get_client().session->close_session(fleet_.get_time());
-  fleet_.run_for(2s);
-  fleet_.start_client();
-  fleet_.run_for(2s);
-  ASSERT_FALSE(get_desktop().submitted_sizes.empty());
-  const FrameIndex first_index = get_desktop().submitted_sizes.begin()->first;
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(first_index, predecessor.session->get_next_frame_index()), "first_index");
-}
-
 TEST_F(FrameOutcomesTest, SuccessorReportsTheFramesAndIdleTicksOfItsOfflinePredecessor) {
   frame_sizes_ = {1'000, 0};
   start_session();
