@@ -8,7 +8,6 @@
 #include "core/protocol/hex.h"
 #include "gateway/admin/fleet_ledger.h"
 #include "gateway/admin/policy_archive.h"
-#include "gateway/archive/sql_connection.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
@@ -63,7 +62,6 @@ HttpServerConfig prepare_admin_config(const GatewayConfig& config) {
 
 GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& create_tracer, LogQueue& audit_output)
     : core_config_(config.core),
-      has_shared_archive_(is_postgres_uri(config.archive)),
       audit_log_(config.core.gateway_id, audit_output),
       policy_(config.key_file, config.data_directory / "policy"),
       fleet_(config.get_local_member()),
@@ -101,8 +99,7 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
 
 GatewayNode::~GatewayNode() {
   is_stopping_ = true;
-  if (peer_monitor_ && !has_shared_archive_ && replicator_->update_holders().includes_other_host())
-    peer_monitor_->announce_stop();
+  if (peer_monitor_ && replicator_->update_holders().includes_other_host()) peer_monitor_->announce_stop();
 }
 
 void GatewayNode::poll_directory() {

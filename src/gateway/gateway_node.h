@@ -43,7 +43,6 @@ class GatewayNode final : public ManagedGateway {
   void start_servers(const GatewayConfig& config);
 
   GatewayCoreConfig core_config_;
-  bool has_shared_archive_;
   std::atomic<bool> is_draining_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::mutex snapshot_mutex_;

@@ -270,6 +270,24 @@ def test_peer_that_stopped_cleanly_does_not_count_as_silent(etcd, fleet):
         wait_until(lambda: survivor.get_member_ids() == [0] and survivor.get_status()["awaited_gateways"] == "2 3")
 
 
+def test_late_postgres_outage_counts_silent_peers_but_not_a_cleanly_stopped_one(etcd, postgres, fleet, host_stalls):
+    gateways = [fleet.add_gateway(archive=postgres.urls[0], etcd_endpoints=etcd.urls) for _ in range(4)]
+    survivor, stopped, *others = fleet.start_together(gateways)
+    wait_until(lambda: survivor.get_member_ids() == stopped.get_member_ids() == [0, 1, 2, 3])
+    store_policy_tables(gateways)
+    stopped.stop_process()
+    host, port = stopped.settings["peer_bind"].split(":")
+    with socket.create_server((host, int(port))), pause_gateways(others):
+        wait_until(lambda: survivor.get_member_ids() == [0])
+        departure_time = time.monotonic()
+        wait_until(lambda: time.monotonic() > departure_time + 10)  # The probes of the former peers end within 7 s.
+        postgres.apply_action("stop")
+        # The timeout is less than the 1 min between the archive reads of a fleet without silent peers.
+        wait_until(lambda: "2 3" in survivor.get_status()["awaited_gateways"], 40)
+        with host_stalls.require_quiet_host(end_time=departure_time):  # The stop's announcement has a 1 s timeout.
+            assert survivor.get_status()["awaited_gateways"] == "2 3"
+
+
 def test_change_that_got_503_on_a_fast_clock_does_not_override_its_repetition(fleet):
     host, (origin, peer) = start_with_stepped_gateway(fleet, 2)
     host.set_offset("+10m")

@@ -482,7 +482,10 @@ void PolicyReplicator::reconcile_with_peers(Timestamp now) {
   });
   has_attempt_failed_ = answer_count == 0;
   const std::set<GatewayId> previous_former_ids = std::exchange(silent_former_ids_, fleet_.get_silent_peer_ids());
-  if (answer_count < peers.size() || silent_former_ids_ != previous_former_ids) has_missed_peer_ = true;
+  if (answer_count < peers.size() || silent_former_ids_ != previous_former_ids ||
+      !exclude_exempt_peers(silent_former_ids_).empty()) {
+    has_missed_peer_ = true;
+  }
   if (is_census) silent_ids.merge(list_silent_former_peers());
   lock.lock();
   std::erase_if(answering_peer_ids_, [&](GatewayId id) { return is_census || listed_ids.contains(id); });
