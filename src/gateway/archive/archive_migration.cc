@@ -155,6 +155,10 @@ bool is_copy_needed(const UsedArchive& source, std::uint64_t marker_id, const st
 /// Returns a row for each of the other gateways that have used `archive`.
 ProgressByGateway read_peer_progress(SqlArchive& archive, std::optional<GatewayId> local_id) {
   ProgressByGateway progress = archive.read_progress();
+  // A rollback to release 0.2.0 starts a run that records no number. Recorded numbers are times in ns.
+  for (auto& [id, row] : progress) {
+    if (row.has_upload_after_stop) ++row.run_number;
+  }
   if (archive.had_schema()) {
     // Release 0.2.0 uploads without recording its progress.
     for (const auto& [id, segment_range] : archive.read_segment_ranges()) progress.try_emplace(id);

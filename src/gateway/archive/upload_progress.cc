@@ -43,7 +43,8 @@ ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema 
         .end_minute = added_size < 0 ? Minute{} : decode_minute(row, 1),
         .is_stopped = row.get_integer(2) != 0 && added_size == 0,
         .run_number = static_cast<std::uint64_t>(row.get_integer(3)),
-        .unfinished_digest = static_cast<std::uint64_t>(row.get_integer(4))};
+        .unfinished_digest = static_cast<std::uint64_t>(row.get_integer(4)),
+        .has_upload_after_stop = row.get_integer(2) != 0 && added_size > 0};
   };
   connection.execute_statement(
       fmt::format(R"(SELECT uploader_id, end_minute, is_stopped, run_number, COALESCE(unfinished_digest, 0),

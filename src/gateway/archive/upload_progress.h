@@ -15,6 +15,7 @@ struct UploadProgress {
   std::uint64_t run_number = 0;
   /// Of the connections from `end_minute` on that were unfinished at the stop, because an earlier run lost its records.
   std::uint64_t unfinished_digest = 0;  // In `ledger_stops`.
+  bool has_upload_after_stop = false;   // Only read_upload_progress sets it.
 };
 
 using ProgressByGateway = std::map<GatewayId, UploadProgress>;

@@ -420,6 +420,21 @@ TEST_F(LateGatewayTest, IsCopiedIfItRunsAnEarlierRelease) {
   expect_refusal_until_copy();
 }
 
+TEST_F(LateGatewayTest, IsCopiedIfItWasRolledBackAfterItsLastStop) {
+  SqlArchive(source_, {}).write_progress(3, {current_minute_ - 2min, true, 1});
+  run_listed_migration();
+  upload_connection(std::nullopt);
+  expect_refusal_until_copy();
+}
+
+// Only its marker differs from a late gateway of this fleet that has not announced its run.
+TEST_F(LateGatewayTest, KnownBugGatewayOfAnotherFleetInTheSameTablesIsCopied) {
+  SqlArchive(source_, {}).write_markers({{99, current_minute_}});
+  upload_connection(UploadProgress{current_minute_, true, 1});
+  run_listed_migration();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(query_sent(), make_traffic(10)), "query_sent");
+}
+
 TEST_F(LateGatewayTest, IsCopiedAfterAnOutageOfThePreviousArchive) {
   const std::string content = read_file(source_);
   write_file_atomically(source_, std::string(4'096, 'x'));
@@ -611,6 +626,16 @@ TEST_F(YoungGatewayTest, KnownBugOneLogFileDoesNotShowAChangeToAnotherArchiveOfA
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_migration(target_), ""), "run_migration");
 }
 
+// The dump equals the previous archive after a crash before the upload of the last log file.
+TEST_F(YoungGatewayTest, KnownBugStaleDumpOfThePreviousArchiveIsAccepted) {
+  write_segment(2h, previous_archive_);
+  create_directories(std::filesystem::path(target_).parent_path());
+  open_sql_connection(previous_archive_, {})->execute_statement("VACUUM INTO '" + target_ + "'", {}, {});
+  write_segment(1h, previous_archive_);
+  SqlArchive(previous_archive_, {}).write_batch(2, {make_entry(make_closed_record(10), RecordOrigin::final)}, {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_migration(target_), ""), "run_migration");
+}
+
 // The data directory and the file equal those of a gateway that has used no other archive.
 TEST_F(YoungGatewayTest, KnownBugPreviousArchiveIsNotMissedWithoutASessionSinceALeftoverSqliteFile) {
   create_legacy_archive(source_);
@@ -745,6 +770,12 @@ class CopiedDatabaseTest : public ArchiveMigrationTest {
     SqlArchive(archive, {}).write_progress(2, progress);
   }
 
+  void upload_connection() const {
+    SqlArchive(postgres_.get_uri(), {})
+        .write_batch(2, {make_entry(make_closed_record(10), RecordOrigin::final, current_minute_)},
+                     {{SegmentId{3s}, {5, {current_minute_, current_minute_ + 5min}}}});
+  }
+
   void copy_database() const {
     open_sql_connection(postgres_.get_uri(), {})->execute_statement("CREATE DATABASE copy TEMPLATE postgres", {}, {});
   }
@@ -847,6 +878,24 @@ TEST_F(CopiedDatabaseTest, KnownBugUnseenUploadOfAReplacedGatewayIsOmittedIfTheD
   stop_database();
   write_progress(copy_uri_, {.run_number = 8});
   EXPECT_NONFATAL_FAILURE(expect_refusal(copy_uri_), "does not throw");
+}
+
+// The new host announces a later run, as a gateway does that has moved to its own file.
+TEST_F(CopiedDatabaseTest, KnownBugUploadOfAReplacedGatewayIsOmittedInAMoveToSqliteFiles) {
+  write_progress(postgres_.get_uri(), {current_minute_, false, 7});
+  ASSERT_EQ(run_migration(target_), "");
+  upload_connection();
+  write_value_file(data_directory_ / "gateway_runs.v1", std::vector<GatewayRun>{{2, 8}});
+  ASSERT_EQ(run_migration(target_), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_contents(read_stopped_ledgers({target_})).sent, make_traffic(10)), "sent");
+}
+
+TEST_F(CopiedDatabaseTest, KnownBugLaterUploadWithAChangedKeyIsOmitted) {
+  copy_database();
+  upload_connection();
+  open_sql_connection(postgres_.get_uri(), {})
+      ->execute_statement("UPDATE ledger_minutes SET session_id = session_id + 1", {}, {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_migration(copy_uri_), ""), "run_migration");
 }
 
 TEST_F(CopiedDatabaseTest, HistoryThatALaterGatewayBroughtIsCopied) {
