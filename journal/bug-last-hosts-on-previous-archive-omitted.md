@@ -41,7 +41,9 @@ outlast the removal of a gateway that never moved. A repeated copy is whole unle
 **Limits.** The gateway notices a removal within 1 s, and only the local `vuora ledger` at once. What a gateway uploads after its
 removal is copied within a minute of its stop, or 11 minutes of its crash. A replacement passes for a move if the source is down, and the target, such as
 a dump, has the last watermark that a poll saw (`KnownBugUnseenUploadOfAReplacedGatewayIsOmittedIfTheDatabaseIsDown`). It also does so in a move from
-PostgreSQL to each host's own file, where no other host can read the watermarks. A restricted role repeats a copy only at a removal within `log_retention_days`.
+PostgreSQL to each host's own file, where no other host can read the watermarks (`KnownBugUploadOfAReplacedGatewayIsOmittedInAMoveToSqliteFiles`). A restricted role repeats a copy only at a removal within `log_retention_days`.
+A move to a recent dump does not check the keys of later uploads (`KnownBugLaterUploadWithAChangedKeyIsOmitted`), and another fleet that writes to the
+source's tables is copied (`KnownBugGatewayOfAnotherFleetInTheSameTablesIsCopied`).
 
 **Test.** `RemainingGatewayTest`, `LateGatewayTest`, `CopiedDatabaseTest` and
  `ArchiveMigrationTest.DumpDoesNotCoverAGatewayOfAnEarlierReleaseThatHasNotMoved`.

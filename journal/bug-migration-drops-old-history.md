@@ -40,7 +40,7 @@ files span under 10 minutes, so that a crash before the first upload does not re
 - A gateway has had no session since it left an SQLite file that is still there. Its files equal those of a plain move from that file.
 
 A gateway without any session also makes no check if an earlier release's SQLite file is beside it, because those that shared the file copy it. A stale
-dump of the previous database passes as that database.
+dump of the previous database passes as that database (`KnownBugStaleDumpOfThePreviousArchiveIsAccepted`).
 
 **Cost.** A restart repeats an unfinished copy. After a move from PostgreSQL to SQLite, each host has the whole fleet's history.
 One more archive write an hour. A change in the upgrade is refused even if no gateway was ever retired, because release 0.2.0 records no former

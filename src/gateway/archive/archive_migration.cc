@@ -372,6 +372,13 @@ bool ArchiveMigration::update_remaining_gateways(UsedArchive& source) {
   CopiedArchiveState state = poll_copied_archive(
       source, config_, [this] { return connect_archive(); }, {.is_cancelled = is_cancelled_}, polled_peer_ids_);
   source.is_unreachable = !state.source_progress;
+  if (source.is_unreachable && source.is_target_restricted) {
+    // A wipe of the gateway or the log's retention later deletes the watermark that shows its move.
+    std::vector<NewestUpload> missing_uploads;
+    std::ranges::copy_if(source.newest_uploads, std::back_inserter(missing_uploads),
+                         [this](const NewestUpload& upload) { return !has_upload(*connect_archive(), upload); });
+    source.newest_uploads = std::move(missing_uploads);
+  }
   std::vector<RemainingGateway>& gateways = source.remaining_gateways;
   const WallTime now = get_wall_time();
   const bool is_copy_old = source.copy_minute < count_epoch_minutes(now - config_.log_retention);

@@ -471,19 +471,53 @@ TEST_F(LateGatewayTest, AnnouncementOfItsRunOnPostgresIsNoMoveToItsOwnFile) {
   expect_refusal_until_copy();
 }
 
-TEST_F(RemainingGatewayTest, RestrictedTargetNeedsACopyOnlyIfItLacksTheLastUploadOfARemovedGateway) {
-  const TestPostgres postgres;
-  std::ignore = SqlArchive(postgres.get_uri(), {.is_writer = true});
-  for (const char* sql : {"DROP TABLE ledger_progress", "CREATE ROLE restricted",
-                          "GRANT ALL ON ALL TABLES IN SCHEMA public TO restricted"}) {
-    open_sql_connection(postgres.get_uri(), {})->execute_statement(sql, {}, {});
+class RestrictedTargetTest : public RemainingGatewayTest {
+ protected:
+  RestrictedTargetTest() {
+    std::ignore = SqlArchive(postgres_.get_uri(), {.is_writer = true});
+    for (const char* sql : {"DROP TABLE ledger_progress", "CREATE ROLE restricted",
+                            "GRANT ALL ON ALL TABLES IN SCHEMA public TO restricted"}) {
+      open_sql_connection(postgres_.get_uri(), {})->execute_statement(sql, {}, {});
+    }
+    std::filesystem::remove(target_);
+    EXPECT_EQ(run_migration(source_), "");
+    target_ = postgres_.get_uri() + "&options=-crole%3Drestricted";
+    write_value_file(data_directory_ / "gateway_runs.v1", std::vector<GatewayRun>{{2, 7}});
+    peer_ids_ = {2, 3};
+    run_listed_migration();
   }
-  std::filesystem::remove(target_);
-  ASSERT_EQ(run_migration(source_), "");
-  target_ = postgres.get_uri() + "&options=-crole%3Drestricted";
-  write_value_file(data_directory_ / "gateway_runs.v1", std::vector<GatewayRun>{{2, 7}});
-  peer_ids_ = {2, 3};
+
+  void move_gateway_and_stop_source() const {
+    for (const std::string& archive : {source_, target_})
+      SqlArchive(archive, {.is_writer = true}).write_batch(2, {}, {{SegmentId{1s}, {.size = 5}}});
+    run_listed_migration();
+    write_file_atomically(source_, std::string(4'096, 'x'));
+  }
+
+  /// A wiped gateway restores its log under new segment ids.
+  void wipe_and_remove_gateway() {
+    open_sql_connection(target_, {})
+        ->execute_statement("UPDATE ledger_watermarks SET segment_id = segment_id + 1 WHERE uploader_id = 2", {}, {});
+    peer_ids_.erase(2);
+  }
+
+  TestPostgres postgres_;
+};
+
+TEST_F(RestrictedTargetTest, WipeAndRemovalOfAMovedGatewayNeedNoStoppedSource) {
+  move_gateway_and_stop_source();
   run_listed_migration();
+  wipe_and_remove_gateway();
+  EXPECT_NO_THROW(check_query());
+}
+
+TEST_F(RestrictedTargetTest, KnownBugWipeBeforeThePollOfTheStoppedSourceFailsQueries) {
+  move_gateway_and_stop_source();
+  wipe_and_remove_gateway();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(check_query()), "has yet to copy");
+}
+
+TEST_F(RestrictedTargetTest, NeedsACopyOnlyIfItLacksTheLastUploadOfARemovedGateway) {
   const Watermarks watermarks{{SegmentId{1s}, {.size = 5}}};
   SqlArchive(source_, {}).write_batch(2, {make_entry(make_closed_record(11), RecordOrigin::final)}, watermarks);
   for (const std::string& archive : {source_, target_})
