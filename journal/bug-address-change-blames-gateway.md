@@ -8,14 +8,13 @@ and lost about 70 frames as `gateway_failed`.
 **Cause.** Connected sockets keep their local address, and the kernel reports nothing when it goes. The primary fell silent while new
 connections to other gateways answered, which is the sign of a gateway's failure.
 
-**Fix.** While its datagrams get no answer, the client checks every 100 ms whether it can still bind that address. If it cannot, and has a
-route from another one, it shuts the stream down. The session then dials the same gateway, as after a reset: the cause is
-`client_disconnected`, and about 20 frames are `connection_lost` or `no_gateway`.
+**Fix.** While its datagrams get no answer, the client checks every 100 ms whether the route to the gateway has another source address. If
+only that address [reaches the gateway](bug-vpn-reconnect-freezes-picture.md), it shuts the stream down. The session then dials the same
+gateway, as after a reset: the cause is `client_disconnected`, and about 20 frames are `connection_lost` or `no_gateway`.
 
 **Cost.** A clock read for each datagram that a client sends, and a temporary socket every 100 ms of silence.
 
-**Remains.** The check sees nothing if the host keeps the old address on a dead interface, or sets `ip_nonlocal_bind`. It was run only on
-Linux with IPv4.
+**Remains.** It was run only on Linux with IPv4.
 
 **Test.** `tests/process/test_path_faults.py`, `test_client_replaces_its_connection_when_its_address_changes`
 

@@ -73,22 +73,6 @@ std::optional<std::uint32_t> DatagramSocket::read_final_drop_count() const {
   return std::nullopt;
 }
 
-bool DatagramSocket::is_local_address_replaced() const {
-  try {
-    SocketAddress local_address = get_local_address(socket_.get());
-    local_address.port = 0;
-    sockaddr_storage storage{};
-    const auto* address = reinterpret_cast<const sockaddr*>(&storage);
-    socklen_t length = encode_sockaddr(local_address, storage);
-    const FileDescriptor probe = open_nonblocking_socket(storage.ss_family, SOCK_DGRAM);
-    if (::bind(probe.get(), address, length) == 0) return false;
-    length = encode_sockaddr(route_.address, storage);
-    return ::connect(probe.get(), address, length) == 0 && get_local_address(probe.get()).ip != local_address.ip;
-  } catch (const std::system_error&) {
-    return false;  // Without a free descriptor, a new connection would fail too.
-  }
-}
-
 std::size_t DatagramSocket::receive_batch([[maybe_unused]] const Handler& handle_datagram) const {
 #ifdef __linux__
   thread_local UdpReceiver receiver(kReadBatchSize);

@@ -26,8 +26,6 @@ class DatagramSocket {
   [[nodiscard]] std::uint32_t get_drop_count() const;
   /// Returns that counter if the platform has one and no datagram is queued.
   [[nodiscard]] std::optional<std::uint32_t> read_final_drop_count() const;
-  /// Returns whether the host has lost this socket's local address, and has a route to the peer from another one.
-  [[nodiscard]] bool is_local_address_replaced() const;
 
  private:
   /// These return the least buffer space that they freed, or 0 if the socket is empty.

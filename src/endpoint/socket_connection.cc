@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "endpoint/address_change_detector.h"
 #include "endpoint/datagram_socket.h"
 #include "platform/io/clock.h"
 #include "platform/io/os.h"
@@ -27,8 +28,6 @@ constexpr std::size_t kMaxUnsentSizeForDatagram = 64'000;
 constexpr int kMaxStreamReadsPerTurn = 4;
 /// A waiting client writes every 50 ms, and an MTU black hole lets the acknowledgments pass.
 constexpr Duration kMinOutageDuration = 500ms;
-/// How often a client whose datagrams get no answer checks its local address. A failover starts much later.
-constexpr Duration kAddressCheckInterval = 100ms;
 
 /// Registers a socket of any protocol with the event loop, without owning it.
 struct SocketWatcher : Descriptor {
@@ -67,7 +66,9 @@ class AsioConnection final : public SocketConnection,
   void send_datagram(ByteView datagram, bool is_tunnelled) override {
     if (!is_tunnelled && datagram_socket_) {
       datagram_socket_->send_datagram(datagram);
-      poll_local_address();
+      // read_stream then reports the failure, and the session dials the same gateway as after a reset.
+      if (address_change_detector_ && address_change_detector_->poll_address_change(get_monotonic_time()))
+        shut_down_socket(stream_->get_socket(), ShutdownMode::both);
     } else if (stream_ && stream_->get_unsent_size() < kMaxUnsentSizeForDatagram) {
       has_used_tunnel_ = true;
       record_tunnel_request();
@@ -104,6 +105,7 @@ class AsioConnection final : public SocketConnection,
   void close_connection() override {
     owner_ = nullptr;
     datagram_watcher_.reset();
+    address_change_detector_.reset();
     if (!stream_ || stream_->has_failed()) {
       dial_.reset();
       stream_watcher_.reset();
@@ -130,16 +132,6 @@ class AsioConnection final : public SocketConnection,
     watcher->async_wait(type, [self = shared_from_this(), &watcher, handler](error_code error) {
       if (!error && watcher) std::invoke(handler, self);
     });
-  }
-
-  /// Both sockets keep the local address that they connected from, and the kernel does not report its loss.
-  void poll_local_address() {
-    const Timestamp now = get_monotonic_time();
-    address_check_time_ = std::min(address_check_time_, now + kAddressCheckInterval);
-    if (now < address_check_time_) return;
-    address_check_time_ = now + kAddressCheckInterval;
-    // read_stream then reports the failure, and the session dials the same gateway as after a reset.
-    if (datagram_socket_->is_local_address_replaced()) shut_down_socket(stream_->get_socket(), ShutdownMode::both);
   }
 
   void record_tunnel_request() {
@@ -175,6 +167,7 @@ class AsioConnection final : public SocketConnection,
     }
     if (datagram_socket_) {
       datagram_watcher_ = std::make_unique<SocketWatcher>(environment_.context, datagram_socket_->get_socket());
+      address_change_detector_.emplace(environment_.context, datagram_socket_->get_socket(), peer_address_);
     }
     const ConnectionSecrets& secrets = result.connection.secrets;
     stream_ = std::make_unique<RecordStream>(std::move(result.connection.socket), secrets.stream,
@@ -252,7 +245,7 @@ class AsioConnection final : public SocketConnection,
     ConnectionOwner& owner = *owner_;
     datagram_socket_->receive_datagrams([this, &has_arrival](const DatagramArrival& arrival, Timestamp now) {
       has_arrival = true;
-      address_check_time_ = kNever;
+      if (address_change_detector_) address_change_detector_->record_arrival();
       environment_.max_read_delay = std::max(environment_.max_read_delay, now - arrival.arrival_time);
       if (owner_ != nullptr) owner_->get_endpoint().handle_datagram(connection_handle_, arrival, now);
     });
@@ -272,8 +265,8 @@ class AsioConnection final : public SocketConnection,
   std::unique_ptr<DatagramSocket> datagram_socket_;  // If null, as behind a proxy, all datagrams are tunnelled.
   std::unique_ptr<SocketWatcher> stream_watcher_;    // The watchers are destroyed before their sockets.
   std::unique_ptr<SocketWatcher> datagram_watcher_;
+  std::optional<AddressChangeDetector> address_change_detector_;
   Timestamp request_time_ = kNever;  // Of the Hello, or of the first tunnelled datagram since the last record arrived.
-  Timestamp address_check_time_ = kNever;  // Set while a sent datagram has had no arrival after it.
   std::uint32_t socket_drop_count_ = 0;
   bool has_lost_acknowledgments_ = false;  // Since `request_time_`.
   bool is_output_blocked_ = false;

@@ -37,6 +37,14 @@ def list_segment_sizes(socket_filter="dport = :443"):
     return [int(re.search(r" mss:(\d+)", line)[1]) for line in list_sockets("-i", socket_filter)]
 
 
+def count_firewall_packets():
+    return int(run_program("nft", "list ruleset").stdout.partition("packets")[2].split()[0])
+
+
+def set_source_address(address):
+    run_ip(f"address add {address} dev lo", f"route replace table local local 192.0.2.10 dev lo src {address}")
+
+
 def start_session(network):
     desktop, client = network.start_desktop(), network.start_client()
     client.wait_for_frames()
@@ -69,20 +77,50 @@ def test_client_learns_of_close_after_nat_reset(network):
     client.wait_for_event("closed session_closed")
 
 
-def test_client_replaces_its_connection_when_its_address_changes(network):
-    def set_source_address(address):
-        run_ip(f"address add {address} dev lo", f"route replace table local local 192.0.2.10 dev lo src {address}")
-
+@pytest.mark.parametrize("keeps_old_address", [False, True], ids=["removed", "kept"])
+def test_client_replaces_its_connection_when_its_address_changes(network, keeps_old_address):
     network.start_gateways(1)
     set_source_address("198.51.100.1")
     _, client = start_session(network)
     set_source_address("198.51.100.2")
-    run_ip("address delete 198.51.100.1/32 dev lo")
-    wait_until(lambda: list_sockets("src 198.51.100.2 and dport = :443"))
+    if keeps_old_address:
+        network.add_firewall_rule("ip daddr 198.51.100.1 drop", hook="input")
+    else:
+        run_ip("address delete 198.51.100.1/32 dev lo")
+    wait_until(lambda: len(client.list_activations()) > 1)
     client.wait_for_frames()
+    wait_until(lambda: list_sockets("src 198.51.100.2 and dport = :443"))
     # A client that takes the change for its gateway's silence reports `gateway_silent` instead. So may a stalled one.
     with network.host_stalls.require_quiet_host():
         assert client.list_times("connecting connection_closed")
+
+
+def test_connection_outlasts_a_route_that_does_not_reach_the_gateway(network):
+    network.start_gateways(1)
+    set_source_address("198.51.100.1")
+    _, client = start_session(network)
+    (port,) = list_client_ports()
+    network.add_firewall_rule("ip saddr 198.51.100.2 counter drop", hook="input")
+    set_source_address("198.51.100.2")
+    run_ip("address delete 198.51.100.1/32 dev lo")
+    wait_until(lambda: count_firewall_packets() > 0)
+    assert port in list_client_ports()
+    set_source_address("198.51.100.1")
+    client.wait_for_frames()
+
+
+def test_connection_survives_a_new_route_while_its_address_works(network):
+    network.start_gateways(1)
+    set_source_address("198.51.100.1")
+    _, client = start_session(network)
+    (port,) = list_client_ports()
+    network.add_firewall_rule("ip saddr 198.51.100.2 tcp flags syn counter", hook="input")
+    set_source_address("198.51.100.2")
+    network.add_firewall_rule("udp sport 443 drop", hook="input")
+    wait_until(lambda: count_firewall_packets() > 0)
+    client.wait_for_frames()
+    with network.host_stalls.require_quiet_host():
+        assert port in list_client_ports()
 
 
 def test_connection_survives_when_only_outgoing_udp_is_blocked(network):
@@ -91,7 +129,7 @@ def test_connection_survives_when_only_outgoing_udp_is_blocked(network):
     (port,) = list_client_ports()
     network.add_firewall_rule("udp dport 443 drop")
     network.add_firewall_rule("tcp sport 443 counter", hook="input")
-    wait_until(lambda: int(run_program("nft", "list ruleset").stdout.partition("packets")[2].split()[0]) > 100)
+    wait_until(lambda: count_firewall_packets() > 100)
     client.wait_for_frames()
     assert port in list_client_ports()
 
