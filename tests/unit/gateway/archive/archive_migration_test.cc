@@ -517,6 +517,14 @@ TEST_F(RestrictedTargetTest, KnownBugWipeBeforeThePollOfTheStoppedSourceFailsQue
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(check_query()), "has yet to copy");
 }
 
+TEST_F(RestrictedTargetTest, KnownBugUploadOfAReplacedGatewayIsOmitted) {
+  SqlArchive(source_, {})
+      .write_batch(2, {make_entry(make_closed_record(11), RecordOrigin::final)}, {{SegmentId{1s}, {.size = 5}}});
+  write_value_file(data_directory_ / "gateway_runs.v1", std::vector<GatewayRun>{{2, 8}});
+  run_listed_migration();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(query_sent(), make_traffic(11)), "query_sent");
+}
+
 TEST_F(RestrictedTargetTest, NeedsACopyOnlyIfItLacksTheLastUploadOfARemovedGateway) {
   const Watermarks watermarks{{SegmentId{1s}, {.size = 5}}};
   SqlArchive(source_, {}).write_batch(2, {make_entry(make_closed_record(11), RecordOrigin::final)}, watermarks);
