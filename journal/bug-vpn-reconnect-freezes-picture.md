@@ -10,7 +10,7 @@ completed, and used up the limit on connections.
 
 **Fix.** `AddressChangeDetector` keeps the connection until the gateway has accepted a TCP connection from the new address.
 
-**Cost.** A real change of address is noticed one round trip later, or a second later if the SYN is lost.
+**Cost.** A real change of address is noticed one round trip later.
 
 **Remains.** The probe is not authenticated, so a middlebox that accepts every TCP connection on the other route counts as the gateway.
 

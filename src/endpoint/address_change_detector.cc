@@ -21,7 +21,8 @@ using boost::system::error_code;
 
 /// How often a client whose datagrams get no answer checks its route. A failover starts much later.
 constexpr Duration kAddressCheckInterval = 100ms;
-/// Covers one lost SYN at a round trip of 600 ms. It is also the least time between two probes from one address.
+/// Covers one lost SYN at a round trip of 600 ms. It is also the least time between two series of probes from one
+/// address.
 constexpr Duration kProbeTimeout = 2s;
 /// Allows for jitter between the answers to the two probes.
 constexpr Duration kOldAddressGracePeriod = 50ms;
@@ -46,18 +47,24 @@ SocketAddress look_up_route_source(const SocketAddress& peer_address) {
   return get_source_address(socket.get());
 }
 
-/// Returns null if `source_address` cannot be bound. Releasing the result closes the socket.
-std::shared_ptr<TcpProbe> start_probe(boost::asio::io_context& context, const SocketAddress& source_address,
-                                      const SocketAddress& peer_address) {
+/// Appends to `probes`, unless `source_address` cannot be bound. Releasing a probe closes its socket.
+void start_probe(boost::asio::io_context& context, const SocketAddress& source_address,
+                 const SocketAddress& peer_address, std::vector<std::shared_ptr<TcpProbe>>& probes) {
   const stream_protocol::endpoint source = convert_to_endpoint(source_address);
   FileDescriptor descriptor = open_nonblocking_socket(source.protocol().family(), SOCK_STREAM);
-  if (::bind(descriptor.get(), source.data(), static_cast<socklen_t>(source.size())) != 0) return nullptr;
+  if (::bind(descriptor.get(), source.data(), static_cast<socklen_t>(source.size())) != 0) return;
   auto probe = std::make_shared<TcpProbe>(TcpProbe{
       .socket = {context, source.protocol(), stream_protocol::socket::native_handle_type(descriptor.release())}});
   probe->socket.async_connect(convert_to_endpoint(peer_address), [weak_probe = std::weak_ptr(probe)](error_code error) {
     if (const auto self = weak_probe.lock(); self && !error) self->connect_time = get_monotonic_time();
   });
-  return probe;
+  probes.push_back(std::move(probe));
+}
+
+Timestamp find_first_connect_time(const std::vector<std::shared_ptr<TcpProbe>>& probes) {
+  Timestamp time = kNever;
+  for (const auto& probe : probes) time = std::min(time, probe->connect_time);
+  return time;
 }
 
 }  // namespace
@@ -72,9 +79,11 @@ bool AddressChangeDetector::poll_address_change(Timestamp now) {
       cancel_probes();  // A new connection would fail too.
     }
   }
-  if (!new_address_probe_ || new_address_probe_->connect_time == kNever) return false;
-  return !old_address_probe_ || (old_address_probe_->connect_time == kNever &&
-                                 now - new_address_probe_->connect_time >= kOldAddressGracePeriod);
+  const Timestamp connect_time = find_first_connect_time(new_address_probes_);
+  if (connect_time == kNever) return false;
+  if (old_address_probes_.empty()) return true;
+  const bool does_old_address_work = has_stream_arrival_ || find_first_connect_time(old_address_probes_) != kNever;
+  return !does_old_address_work && now - connect_time >= kOldAddressGracePeriod;
 }
 
 void AddressChangeDetector::record_arrival() {
@@ -87,17 +96,24 @@ void AddressChangeDetector::update_probes(Timestamp now) {
   const SocketAddress new_address = look_up_route_source(peer_address_);
   if (new_address == old_address) {
     cancel_probes();
-  } else if (new_address != probed_address_ || now >= probe_expiry_time_) {
+    return;
+  }
+  if (new_address != probed_address_ || now >= probe_expiry_time_) {
+    cancel_probes();
     probed_address_ = new_address;
     probe_expiry_time_ = now + kProbeTimeout;
-    old_address_probe_ = start_probe(context_, old_address, peer_address_);
-    new_address_probe_ = start_probe(context_, new_address, peer_address_);
+    has_stream_arrival_ = false;
+  } else if (new_address_probes_.empty() || find_first_connect_time(new_address_probes_) != kNever) {
+    return;
   }
+  // The kernel would repeat a lost SYN only after the session has failed over.
+  start_probe(context_, old_address, peer_address_, old_address_probes_);
+  start_probe(context_, new_address, peer_address_, new_address_probes_);
 }
 
 void AddressChangeDetector::cancel_probes() {
-  new_address_probe_.reset();
-  old_address_probe_.reset();
+  new_address_probes_.clear();
+  old_address_probes_.clear();
 }
 
 }  // namespace vuora

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "core/base/socket_address.h"
 #include "core/base/time.h"
@@ -27,6 +28,8 @@ class AddressChangeDetector {
   [[nodiscard]] bool poll_address_change(Timestamp now);
   /// Call for each received datagram.
   void record_arrival();
+  /// Call for each received stream record, which shows that the connection's address works.
+  void record_stream_arrival() { has_stream_arrival_ = true; }
 
  private:
   /// Throws std::runtime_error if the host has no route or no free descriptor.
@@ -36,11 +39,12 @@ class AddressChangeDetector {
   boost::asio::io_context& context_;
   int socket_;
   SocketAddress peer_address_;
-  SocketAddress probed_address_;  // The source address of the last `new_address_probe_`.
-  std::shared_ptr<TcpProbe> new_address_probe_;
-  std::shared_ptr<TcpProbe> old_address_probe_;  // Null if the host has lost that address.
-  Timestamp check_time_ = kNever;                // Set while a sent datagram has had no arrival after it.
+  SocketAddress probed_address_;  // The source address of the last `new_address_probes_`.
+  std::vector<std::shared_ptr<TcpProbe>> new_address_probes_;
+  std::vector<std::shared_ptr<TcpProbe>> old_address_probes_;  // Empty if the host has lost that address.
+  Timestamp check_time_ = kNever;                              // Set while a sent datagram has had no arrival after it.
   Timestamp probe_expiry_time_{};
+  bool has_stream_arrival_ = false;  // Since the first of the present probes.
 };
 
 }  // namespace vuora

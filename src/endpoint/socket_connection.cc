@@ -211,6 +211,7 @@ class AsioConnection final : public SocketConnection,
       stream_->receive_records(environment_.stream_scratch, [&](const StreamRecord& record) {
         request_time_ = kNever;
         has_lost_acknowledgments_ = false;
+        if (address_change_detector_) address_change_detector_->record_stream_arrival();
         if (std::exchange(is_first_record, false) && datagram_watcher_) {
           has_udp_arrival = deliver_datagrams();
           socket_drop_count_ = datagram_socket_->get_drop_count();

@@ -41,8 +41,9 @@ def count_firewall_packets():
     return int(run_program("nft", "list ruleset").stdout.partition("packets")[2].split()[0])
 
 
-def set_source_address(address):
-    run_ip(f"address add {address} dev lo", f"route replace table local local 192.0.2.10 dev lo src {address}")
+def set_source_address(address, gateway_count=1):
+    routes = [f"route replace table local local 192.0.2.{10 + i} dev lo src {address}" for i in range(gateway_count)]
+    run_ip(f"address add {address} dev lo", *routes)
 
 
 def start_session(network):
@@ -77,12 +78,19 @@ def test_client_learns_of_close_after_nat_reset(network):
     client.wait_for_event("closed session_closed")
 
 
-@pytest.mark.parametrize("keeps_old_address", [False, True], ids=["removed", "kept"])
-def test_client_replaces_its_connection_when_its_address_changes(network, keeps_old_address):
-    network.start_gateways(1)
-    set_source_address("198.51.100.1")
+@pytest.mark.parametrize(
+    ("keeps_old_address", "loses_syn"),
+    [(False, False), (True, False), (False, True)],
+    ids=["removed", "kept", "lost_syn"],
+)
+def test_client_replaces_its_connection_when_its_address_changes(network, keeps_old_address, loses_syn):
+    gateway_count = 3 if loses_syn else 1
+    network.start_gateways(gateway_count)
+    set_source_address("198.51.100.1", gateway_count)
     _, client = start_session(network)
-    set_source_address("198.51.100.2")
+    if loses_syn:
+        network.add_firewall_rule("ip saddr 198.51.100.2 tcp flags syn quota until 150 bytes drop", hook="input")
+    set_source_address("198.51.100.2", gateway_count)
     if keeps_old_address:
         network.add_firewall_rule("ip daddr 198.51.100.1 drop", hook="input")
     else:
@@ -120,6 +128,20 @@ def test_connection_survives_a_new_route_while_its_address_works(network):
     wait_until(lambda: count_firewall_packets() > 0)
     client.wait_for_frames()
     with network.host_stalls.require_quiet_host():
+        assert port in list_client_ports()
+
+
+def test_working_tunnel_survives_a_new_route_and_a_lost_probe(network):
+    network.start_gateways(1)
+    set_source_address("198.51.100.1")
+    network.add_firewall_rule("udp sport 443 drop", hook="input")
+    _, client = start_session(network)
+    (port,) = list_client_ports()
+    network.add_firewall_rule("ip saddr 198.51.100.1 tcp flags syn counter drop", hook="input")
+    set_source_address("198.51.100.2")
+    with network.host_stalls.require_quiet_host():
+        # The third SYN from the old address follows the verdict on the first probe.
+        wait_until(lambda: count_firewall_packets() > 2 or port not in list_client_ports())
         assert port in list_client_ports()
 
 

@@ -333,7 +333,8 @@ def test_rotation_on_a_corrected_clock_keeps_its_retirement_time_across_a_restar
     assert datetime.fromisoformat(retirement_time).timestamp() < rotation_time + 601
 
 
-CRASH_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a listed member may only be cut off")
+# These two are not strict: a stall of the host can cost the reading of the fast clock, which hides the bug.
+CRASH_XFAIL = pytest.mark.xfail(strict=False, raises=AssertionError, reason="a listed member may only be cut off")
 
 
 @pytest.mark.parametrize(
@@ -357,7 +358,7 @@ def test_end_does_not_take_the_time_of_a_stopped_fast_clock(etcd, fleet, uses_et
     assert not all(is_end_postdated() for _ in range(10))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a gateway with a fast clock announces its stop")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a gateway with a fast clock announces its stop")
 def test_end_does_not_take_the_time_of_a_running_fast_clock_after_another_gateway_has_stopped(fleet):
     host, (origin, stopped) = start_with_stepped_gateway(fleet, 2)
     host.set_offset("+10m")

@@ -67,7 +67,10 @@ void PathSender::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list
 std::optional<ByteView> PathSender::handle_datagram(const DatagramArrival& arrival, Timestamp now) {
   const std::optional<ClientDatagram> datagram = codec_.open_datagram(arrival.bytes);
   if (!datagram) return std::nullopt;
-  if (datagram->is_newest && (!status_.is_validated || arrival.route != status_.route)) {
+  // The UDP report that follows a trial of the tunnel can overtake it. The stream's own seal rules out a replay.
+  const bool is_tunnel_trial = arrival.route.is_tunnelled && status_.is_validated &&
+                               datagram->type == DatagramType::client_messages && datagram->payload.empty();
+  if ((datagram->is_newest || is_tunnel_trial) && (!status_.is_validated || arrival.route != status_.route)) {
     validator_.handle_candidate(arrival.route, arrival.bytes.size(), now);
   }
   if (datagram->type == DatagramType::client_messages) return datagram->payload;

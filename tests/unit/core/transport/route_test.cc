@@ -116,6 +116,15 @@ TEST(RouteTest, SlowAnswersDoNotSelectTunnel) {
   EXPECT_TRUE(path.sender.get_status().is_validated);
 }
 
+TEST(RouteTest, SelectsTunnelIfUdpReportsOvertakeItsTrials) {
+  TestPath path({.tunnel_lag = 1ms});
+  path.connect_path();
+  path.conditions.should_drop = [](const WireDatagram& datagram) { return !datagram.route.is_tunnelled; };
+  path.stream_frames(5'000, 1500ms);
+  EXPECT_TRUE(path.sender.get_status().route.is_tunnelled);
+  EXPECT_TRUE(can_deliver_frame(path));
+}
+
 TEST(RouteTest, UsesTunnelOnlyWhileUdpIsBlocked) {
   TestPath path({.blocks_udp = true});
   path.connect_path();

@@ -136,7 +136,8 @@ void TestPath::send_datagram(ByteView datagram, bool is_tunnelled) {
   last_client_datagram.assign(datagram.begin(), datagram.end());
   if (!is_tunnelled && (conditions.blocks_udp || datagram.size() > conditions.max_datagram_size || draw_loss())) return;
   const Route route{conditions.client_address, is_tunnelled};
-  deliveries_.emplace(now + conditions.delay, [this, route, bytes = last_client_datagram]() mutable {
+  const Duration delay = conditions.delay + (is_tunnelled ? conditions.tunnel_lag : 0ns);
+  deliveries_.emplace(now + delay, [this, route, bytes = last_client_datagram]() mutable {
     const std::optional<ByteView> messages = sender.handle_datagram({bytes, route, now}, now);
     ASSERT_TRUE(messages);
     if (messages->size() > kHeartbeat.size()) client_messages.emplace_back(messages->begin(), messages->end());

@@ -34,6 +34,7 @@ struct PathConditions {
   Duration queue_limit = 100ms;
   double loss_rate = 0;  // In both directions.
   bool blocks_udp = false;
+  Duration tunnel_lag{};                             // Added to the delay of the client's tunnelled datagrams.
   std::size_t max_accepted_size = kMaxDatagramSize;  // The gateway's kernel refuses a larger datagram.
   std::size_t max_datagram_size = kMaxDatagramSize;  // The link drops a larger datagram, in both directions.
   SocketAddress client_address{.port = 1};

@@ -190,11 +190,14 @@ TEST_F(LedgerServiceTest, RestartKeepsTheAgeOfTheArchiveBacklog) {
   fs::create_directories(config_.archive);  // SQLite cannot open a directory.
   std::optional<LedgerService> service(config_);
   add_closed_connection(*service, 10);
-  const Timestamp close_time = get_monotonic_time();
-  ASSERT_TRUE(wait_until([&] { return service->get_health().archive.error_count > 0; }));
+  // The backlog starts when the log has the record.
+  ASSERT_TRUE(wait_until([&] { return service->get_health().archive_backlog_bytes > 0; }));
+  const Timestamp backlog_time = get_monotonic_time();
+  ASSERT_TRUE(wait_until(
+      [&] { return service->get_health().archive.error_count > 0 && get_monotonic_time() > backlog_time + 100ms; }));
   service.emplace(config_);
   ASSERT_TRUE(wait_until([&] { return service->get_health().archive_backlog_bytes > 0; }));
-  const Duration min_age = get_monotonic_time() - close_time;
+  const Duration min_age = get_monotonic_time() - backlog_time;
   EXPECT_GE(service->get_health().archive_backlog_age, min_age * 9 / 10);
   fs::remove(config_.archive);
   service.reset();
