@@ -86,3 +86,10 @@ The fixes were found on these ranges, and no unseen range was swept.
 Ignoring the delay that small datagrams also have did not keep seed 2000097012474's shaper after a longer route, and was removed.
 The largest remaining group is that of [shapers behind a busy, slow uplink](burst-bound.md). Others are falls beside a download
 or a static screen, and shares of unresponsive flows after a stall.
+
+## The fixes of the endpoints, and the second probing
+
+Commit 731e3ce fails 21 and 88 of the same seeds. 97007387 and 2000097013977 now pass. 97003289 (`fair_share`) and 2000097005814
+(`pacing_rate`) now fail, also without the [second probing](bug-false-shaper-freezes-fixed-keyframes.md), and were not traced.
+[The simulator's page](../docs/simulator.md#failing-seeds) has its results on unseen seeds. Each of those that breaks `failover_cause`,
+`picture_age` or `session_start` also fails on fe5b467.
