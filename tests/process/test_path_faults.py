@@ -135,7 +135,7 @@ def test_working_tunnel_survives_a_new_route_and_a_lost_probe(network):
     network.start_gateways(1)
     set_source_address("198.51.100.1")
     network.add_firewall_rule("udp sport 443 drop", hook="input")
-    _, client = start_session(network)
+    start_session(network)
     (port,) = list_client_ports()
     network.add_firewall_rule("ip saddr 198.51.100.1 tcp flags syn counter drop", hook="input")
     set_source_address("198.51.100.2")
