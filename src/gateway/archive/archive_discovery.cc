@@ -86,7 +86,8 @@ DiscoveredArchives discover_archives(GatewayId gateway_id, const std::filesystem
     }
   }
   std::set<std::string> paths;
-  bool has_last_archive = false;
+  // A young gateway without a log has no history of its own. The gateways that have uploaded to its archive copy it.
+  bool has_last_archive = segment_ids.empty() && unlocated.may_lack_uploads;
   for (const std::filesystem::path& directory : directories) {
     for (const std::filesystem::path& path : list_readable_directory(directory)) {
       // Closing a descriptor of `archive` would release the locks of this process's SQLite connections.
@@ -98,8 +99,6 @@ DiscoveredArchives discover_archives(GatewayId gateway_id, const std::filesystem
           paths.insert(resolve_storage_path(path));
           has_last_archive |=
               segment_ids.empty() || candidate.read_watermarks(gateway_id).contains(*segment_ids.rbegin());
-        } else if (segment_ids.empty() && unlocated.may_lack_uploads) {
-          has_last_archive |= candidate.is_legacy_archive();  // The gateways that have uploaded to it copy it.
         }
       });
     }
