@@ -1,0 +1,31 @@
+#pragma once
+
+// What an endpoint and a gateway exchange before the key exchange. None of it is authenticated, so it only orders and
+// delays dials.
+
+#include <vector>
+
+#include "core/protocol/messages.h"
+
+namespace vuora {
+
+/// Why an endpoint dials. A gateway that lacks CPU time for every handshake serves them in this order.
+VUORA_ENUM(DialPurpose, resume, login, standby);
+
+/// `busy`: the gateway's handshake budget is spent. `redirect`: the dial was to a seed address, and other gateways
+/// rank higher for the session.
+VUORA_ENUM(RefusalReason, busy, redirect);
+
+struct DialRequest {
+  DialPurpose purpose = DialPurpose::login;
+  bool accepts_redirect = false;  // The endpoint has no fleet list.
+};
+
+/// Replaces the gateway's side of the handshake.
+struct DialRefusal {
+  RefusalReason reason = RefusalReason::busy;
+  Duration retry_delay{};                  // The earliest time for another dial of this gateway.
+  std::vector<GatewayAddresses> gateways;  // For `redirect`: the session's top-ranked gateways, for the dialling role.
+};
+
+}  // namespace vuora
