@@ -86,7 +86,7 @@ void decide_verdicts(const CheckContext& context, RunAnalysis& analysis) {
 }
 
 ResultTable build_validity_table(const RigHealth& rig) {
-  ResultTable table{"validity", "Session-seconds left out, because their own desktop, relay or client was late"};
+  ResultTable table{"validity", "Session-seconds in which their own desktop, relay or client was late"};
   for (const ValidityScope& scope : rig.get_scopes()) {
     if (scope.left_out_seconds == 0) continue;
     table.add_row({{"scope", scope.name},
@@ -114,30 +114,41 @@ ResultTable build_clause_table(const ClauseResults& results, bool is_run_valid) 
 
 std::optional<double> find_oldest_picture(std::span<const GroupStatistics> groups) {
   std::optional<double> age;
-  for (const GroupStatistics& group : groups) age = std::max(age, group.session_max_picture_ages.compute_quantile(1));
+  for (const GroupStatistics& group : groups) age = std::max(age, group.pictures.session_max_ages.compute_quantile(1));
   return age;
+}
+
+std::optional<double> compute_smooth_percent(std::span<const GroupStatistics> groups,
+                                             PictureStatistics GroupStatistics::* member) {
+  std::int64_t smooth_second_count = 0;
+  std::int64_t second_count = 0;
+  for (const GroupStatistics& group : groups) {
+    smooth_second_count += (group.*member).smooth_second_count;
+    second_count += (group.*member).whole_second_count;
+  }
+  return compute_percent(smooth_second_count, second_count);
 }
 
 std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const GroupStatistics> groups,
                                        const ShareStatistics& shares, const BurstStatistics& bursts,
                                        const RigHealth& rig) {
   std::optional<double> light_p99;
-  std::int64_t smooth_second_count = 0;
-  std::int64_t second_count = 0;
+  std::optional<double> remaining_light_p99;
   Duration worst_freeze{};
   double left_out_seconds = 0;
   for (const GroupStatistics& group : groups) {
-    if (group.is_light) light_p99 = std::max(light_p99, group.frame_delays.compute_quantile(0.99));
-    smooth_second_count += group.smooth_second_count;
-    second_count += group.whole_second_count;
-    worst_freeze = std::max(worst_freeze, group.worst_freeze);
+    worst_freeze = std::max(worst_freeze, group.pictures.worst_freeze);
     left_out_seconds += group.left_out_seconds;
+    if (!group.is_light) continue;
+    light_p99 = std::max(light_p99, group.frame_delays.compute_quantile(0.99));
+    remaining_light_p99 = std::max(remaining_light_p99,
+                                   group.frame_delays.subtract_samples(group.left_out_delays).compute_quantile(0.99));
   }
   std::uint64_t prefaulted_bytes = 0;
   for (const HostSettingsRow& host : run.host_settings) prefaulted_bytes += host.prefaulted_bytes;
   const auto to_percent = [](std::optional<double> fraction) { return fraction ? Cell(100 * *fraction) : Cell(); };
   return {{"light_p99_ms", "p99 frame delay of the worst light group (ms)", light_p99},
-          {"smooth_percent", "Smooth seconds (%)", compute_percent(smooth_second_count, second_count)},
+          {"smooth_percent", "Smooth seconds (%)", compute_smooth_percent(groups, &GroupStatistics::pictures)},
           {"gbps_per_core", "Wire Gbps per gateway core", compute_gbps_per_core(run, std::nullopt)},
           {"oldest_picture_ms", "Oldest picture on a screen (ms)", find_oldest_picture(groups)},
           {"worst_freeze_ms", "Longest freeze of a changing screen (ms)", to_milliseconds(worst_freeze)},
@@ -150,7 +161,10 @@ std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const Gr
           {"max_flow_burst_ms", "Longest burst of a flow (ms)", to_milliseconds(bursts.max_flow_burst)},
           {"max_gateway_burst_ms", "Longest burst of a gateway (ms)", to_milliseconds(bursts.max_gateway_burst)},
           {"max_rig_lateness_ms", "Worst lateness of the test rig (ms)", to_milliseconds(rig.get_max_lateness())},
-          {"left_out_seconds", "Session-seconds left out for a late test rig", left_out_seconds},
+          {"left_out_seconds", "Session-seconds with a late test rig", left_out_seconds},
+          {"light_p99_without_late_rig_ms", "Light p99 without them (ms)", remaining_light_p99},
+          {"smooth_without_late_rig_percent", "Smooth seconds without them (%)",
+           compute_smooth_percent(groups, &GroupStatistics::pictures_without_late_rig)},
           {"prefaulted_mb", "Memory that the test rig prefaulted (MB)", prefaulted_bytes / 1'000'000},
           {"whole_burst_relays", "Relays that delivered whole bursts",
            std::ranges::count_if(run.host_settings, &HostSettingsRow::delivers_whole_bursts)}};

@@ -33,8 +33,8 @@ class BurstMeter {
 };
 
 /// TCP merges the timestamps of the tunnelled datagrams that an overloaded relay has not read.
-bool may_have_wrong_timestamp(const RigHealth& rig, GatewayId gateway, Duration arrival_time) {
-  return rig.is_relay_disturbed(gateway, {arrival_time, arrival_time});
+bool may_have_wrong_timestamp(const RigHealth& rig, const SessionRecords& session, const WireRow& row) {
+  return rig.is_count_disturbed(session, row.gateway, {row.time, row.time});
 }
 
 /// Judges the flow's pacing by what the relay saw, whatever rate the gateway recorded.
@@ -54,7 +54,7 @@ void check_pacing_rate(const CheckContext& context, const SessionRecords& sessio
     const Duration burst =
         meter.add_arrival(row.time, row.wire_bytes, capacity * promise::kMaxPacingGain, promise::kMaxDatagramWireBytes);
     result.judge_timed_case(
-        burst <= promise::kMaxBurst, [&] { return may_have_wrong_timestamp(context.rig, gateway, row.time); },
+        burst <= promise::kMaxBurst, [&] { return may_have_wrong_timestamp(context.rig, session, row); },
         [&] {
           return fmt::format(
               "{} got a burst of {:.2f} ms at {:g} times its link's {:g} Mbps from gateway {}, ending at {:.6f} s",
@@ -89,7 +89,7 @@ Duration check_flow_bursts(const CheckContext& context, const SessionRecords& se
     const Duration burst = meter.add_arrival(row.time, row.wire_bytes, rate, promise::kMaxDatagramWireBytes);
     max_burst = std::max(max_burst, burst);
     result.judge_timed_case(
-        burst <= promise::kMaxBurst, [&] { return may_have_wrong_timestamp(context.rig, gateway, row.time); },
+        burst <= promise::kMaxBurst, [&] { return may_have_wrong_timestamp(context.rig, session, row); },
         [&] {
           return fmt::format("{} got a burst of {:.2f} ms at its pacing rate of {:.2f} Mbps, ending at {:.6f} s",
                              run.describe_session(session), to_milliseconds(burst), rate.to_mbps(),
@@ -109,7 +109,7 @@ Duration check_uplink_bursts(const RunRecords& run, const RigHealth& rig, Gatewa
     const Duration burst = meter.add_arrival(sample.time, bytes, run.get_uplink_rate(), 0);
     max_burst = std::max(max_burst, burst);
     result.judge_timed_case(
-        burst <= promise::kMaxBurst, [&] { return may_have_wrong_timestamp(rig, gateway, sample.time); },
+        burst <= promise::kMaxBurst, [&] { return rig.is_relay_disturbed(gateway, {sample.time, sample.time}); },
         [&] {
           return fmt::format("gateway {} sent a burst of {:.2f} ms of its uplink, ending at {:.6f} s", gateway,
                              to_milliseconds(burst), to_seconds(sample.time));

@@ -19,6 +19,13 @@ void Distribution::add_samples(const Distribution& other) {
   samples_.insert(samples_.end(), other.samples_.begin(), other.samples_.end());
 }
 
+Distribution Distribution::subtract_samples(const Distribution& subset) const {
+  Distribution result;
+  std::ranges::set_difference(get_sorted_samples(), subset.get_sorted_samples(), std::back_inserter(result.samples_));
+  result.sorted_count_ = result.samples_.size();
+  return result;
+}
+
 std::optional<double> Distribution::compute_quantile(double fraction) const {
   if (samples_.empty()) return std::nullopt;
   // The epsilon keeps a product such as 0.07 * 100 from rounding up to the next rank.

@@ -14,6 +14,8 @@ class Distribution {
   /// Adds the milliseconds from `begin` to `end`, which are infinite if `end` is kNoTime or kEndOfTime.
   void add_delay(Duration begin, Duration end);
   void add_samples(const Distribution& other);
+  /// Returns the samples that remain without those of `subset`.
+  [[nodiscard]] Distribution subtract_samples(const Distribution& subset) const;
 
   [[nodiscard]] std::size_t get_sample_count() const { return samples_.size(); }
   /// Returns the nearest-rank quantile: the minimum for a `fraction` of 0, and the maximum for 1.

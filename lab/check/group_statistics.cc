@@ -13,9 +13,9 @@ namespace {
 /// Ten frames at 60 fps.
 constexpr Duration kMinFreeze = 167ms;
 
-/// The time in `late_periods` adds neither to a picture's age nor to a freeze.
+/// The time in `late_periods` adds neither to a picture's age nor to a freeze, and a second with any is not counted.
 void add_pictures(std::span<const Picture> pictures, const IntervalSet& late_periods, Interval measured,
-                  GroupStatistics& statistics) {
+                  PictureStatistics& statistics) {
   std::vector<bool> is_second_smooth(measured.get_length() / 1s, true);
   Duration max_age{};
   for (const Picture& picture : pictures) {
@@ -34,9 +34,13 @@ void add_pictures(std::span<const Picture> pictures, const IntervalSet& late_per
     const auto last_second = std::min((aging.end - 1ns - measured.begin) / 1s, std::ssize(is_second_smooth) - 1);
     for (auto second = (begin - measured.begin) / 1s; second <= last_second; ++second) is_second_smooth[second] = false;
   }
-  statistics.whole_second_count += std::ssize(is_second_smooth);
-  statistics.smooth_second_count += std::ranges::count(is_second_smooth, true);
-  statistics.session_max_picture_ages.add_sample(to_milliseconds(max_age));
+  for (std::int64_t second = 0; second < std::ssize(is_second_smooth); ++second) {
+    const Duration begin = measured.begin + (second * 1s);
+    if (late_periods.compute_overlap({begin, begin + 1s}) > 0s) continue;
+    ++statistics.whole_second_count;
+    if (is_second_smooth[second]) ++statistics.smooth_second_count;
+  }
+  statistics.session_max_ages.add_sample(to_milliseconds(max_age));
 }
 
 /// A tick of a static screen is no frame.
@@ -64,10 +68,7 @@ void add_frames(const SessionRecords& session, const LinkHistory& link, const In
     const Duration origin_time = frame.capture_time + link.get_settings(frame.capture_time).delay;
     const Duration show_time = show_times[&frame - session.captured.data()];
     const Interval transit{frame.capture_time, std::min(show_time, origin_time + promise::kFrameDeadline)};
-    if (late_periods.compute_overlap(transit) > 0s) {
-      statistics.left_out_delays.add_delay(origin_time, show_time);
-      continue;
-    }
+    if (late_periods.compute_overlap(transit) > 0s) statistics.left_out_delays.add_delay(origin_time, show_time);
     delays.add_delay(origin_time, show_time);
     const auto attachment = std::ranges::partition_point(
         session.attachments, [&](const Attachment& item) { return item.interval.end <= frame.capture_time; });
@@ -175,7 +176,9 @@ std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run, con
     const IntervalSet& late_periods = rig.get_late_periods(session);
     statistics.left_out_seconds += to_seconds(late_periods.compute_overlap(measured));
     add_frames(session, link, late_periods, measured, statistics);
-    add_pictures(list_pictures(run, session), late_periods, measured, statistics);
+    const std::vector<Picture> pictures = list_pictures(run, session);
+    add_pictures(pictures, {}, measured, statistics.pictures);
+    add_pictures(pictures, late_periods, measured, statistics.pictures_without_late_rig);
     add_sends(session, measured, statistics);
     add_wire(session, measured, statistics);
     add_messages(session, link, measured, statistics);

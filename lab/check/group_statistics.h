@@ -5,12 +5,21 @@
 
 namespace vuora {
 
+struct PictureStatistics {
+  std::int64_t whole_second_count = 0;
+  std::int64_t smooth_second_count = 0;
+  std::int64_t freeze_count = 0;
+  Distribution session_max_ages;
+  Duration worst_freeze{};
+};
+
 /// What one group's users experienced after the warm-up. Delays are in milliseconds, beyond the link's one-way delay.
 struct GroupStatistics {
   bool is_light = false;  // It offers under a quarter of its links' capacity, and of its fair share.
   double session_seconds = 0;
   double left_out_seconds = 0;   // The part in which the session's own rig was late.
-  Distribution left_out_delays;  // Of the frames that were in transit then. `frame_delays` omits them.
+  Distribution left_out_delays;  // Of the frames in `frame_delays` that were in transit then.
+  PictureStatistics pictures_without_late_rig;
 
   Distribution frame_delays;
   std::map<GatewayId, Distribution> frame_delays_by_gateway;  // By the session's gateway at the capture.
@@ -19,12 +28,7 @@ struct GroupStatistics {
   std::int64_t shown_frame_count = 0;
   EnumArray<LossReason, std::int64_t> lost_frame_counts;
   EnumArray<MessageChannel, Distribution> message_delays;
-
-  std::int64_t whole_second_count = 0;
-  std::int64_t smooth_second_count = 0;
-  std::int64_t freeze_count = 0;
-  Distribution session_max_picture_ages;
-  Duration worst_freeze{};
+  PictureStatistics pictures;
 
   std::int64_t offered_bytes = 0;
   std::int64_t sent_payload_bytes = 0;  // Of the frames of which a gateway sent anything.

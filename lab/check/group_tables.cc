@@ -16,15 +16,28 @@ std::optional<double> compute_lost_percent(const Distribution& delays) {
 void add_left_out_row(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
   if (statistics.left_out_seconds == 0) return;
   const Distribution& delays = statistics.left_out_delays;
-  Distribution all_delays = statistics.frame_delays;
-  all_delays.add_samples(delays);
+
   table.add_row({{"group", group.name},
                  {"session_seconds", statistics.left_out_seconds},
                  {"frames", delays.get_sample_count()},
                  {"p50_ms", delays.compute_quantile(0.5)},
                  {"p99_ms", delays.compute_quantile(0.99)},
                  {"lost_percent", compute_lost_percent(delays)},
-                 {"group_p99_with_them_ms", all_delays.compute_quantile(0.99)}});
+                 {"group_p99_with_them_ms", statistics.frame_delays.compute_quantile(0.99)}});
+}
+
+void add_remainder_row(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
+  if (statistics.left_out_seconds == 0) return;
+  const Distribution delays = statistics.frame_delays.subtract_samples(statistics.left_out_delays);
+  const PictureStatistics& pictures = statistics.pictures_without_late_rig;
+  table.add_row({{"group", group.name},
+                 {"frames", delays.get_sample_count()},
+                 {"p50_ms", delays.compute_quantile(0.5)},
+                 {"p99_ms", delays.compute_quantile(0.99)},
+                 {"seconds", pictures.whole_second_count},
+                 {"smooth_percent", compute_percent(pictures.smooth_second_count, pictures.whole_second_count)},
+                 {"oldest_picture_ms", pictures.session_max_ages.compute_quantile(1)},
+                 {"worst_freeze_ms", to_milliseconds(pictures.worst_freeze)}});
 }
 
 void add_frame_delay_row(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
@@ -47,10 +60,11 @@ void add_picture_row(ResultTable& table, const Group& group, const GroupStatisti
                  {"min_session_fps", statistics.session_fps.compute_quantile(0)},
                  {"offered_mbps", compute_mbps(statistics.offered_bytes, statistics.session_seconds)},
                  {"shown_mbps", compute_mbps(statistics.shown_bytes, statistics.session_seconds)},
-                 {"smooth_percent", compute_percent(statistics.smooth_second_count, statistics.whole_second_count)},
-                 {"freezes", statistics.freeze_count},
-                 {"oldest_picture_ms", statistics.session_max_picture_ages.compute_quantile(1)},
-                 {"worst_freeze_ms", to_milliseconds(statistics.worst_freeze)}});
+                 {"smooth_percent",
+                  compute_percent(statistics.pictures.smooth_second_count, statistics.pictures.whole_second_count)},
+                 {"freezes", statistics.pictures.freeze_count},
+                 {"oldest_picture_ms", statistics.pictures.session_max_ages.compute_quantile(1)},
+                 {"worst_freeze_ms", to_milliseconds(statistics.pictures.worst_freeze)}});
 }
 
 void add_message_rows(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
@@ -90,8 +104,7 @@ void add_loss_rows(ResultTable& table, const Group& group, const GroupStatistics
     table.add_row({{"group", group.name},
                    {"reason", get_enum_name(reason)},
                    {"frames", count},
-                   {"percent", compute_percent(count, statistics.frame_delays.get_sample_count() +
-                                                          statistics.left_out_delays.get_sample_count())}});
+                   {"percent", compute_percent(count, statistics.frame_delays.get_sample_count())}});
   }
 }
 
@@ -153,13 +166,14 @@ std::vector<ResultTable> build_group_tables(const Scenario& scenario, std::span<
     for (std::size_t index = 0; index < groups.size(); ++index) add_rows(table, scenario.groups[index], groups[index]);
     return table;
   };
-  return {build_table("frame_delay", "Frame delay beyond the one-way delay (inf: never shown)", add_frame_delay_row),
-          build_table("picture", "Picture, per session", add_picture_row),
-          build_table("message_delay", "Cursor, input and audio delay beyond the one-way delay", add_message_rows),
-          build_table("traffic", "Traffic, per session", add_traffic_row),
-          build_table("losses", "Lost frames by reason", add_loss_rows),
-          build_table("left_out", "Frames left out of the delays, because their own desktop, relay or client was late",
-                      add_left_out_row)};
+  return {
+      build_table("frame_delay", "Frame delay beyond the one-way delay (inf: never shown)", add_frame_delay_row),
+      build_table("picture", "Picture, per session", add_picture_row),
+      build_table("message_delay", "Cursor, input and audio delay beyond the one-way delay", add_message_rows),
+      build_table("traffic", "Traffic, per session", add_traffic_row),
+      build_table("losses", "Lost frames by reason", add_loss_rows),
+      build_table("left_out", "Frames in transit while their own desktop, relay or client was late", add_left_out_row),
+      build_table("without_late_rig", "Delay and picture without those frames and seconds", add_remainder_row)};
 }
 
 ResultTable build_move_table(const RunRecords& run, std::span<const std::vector<SessionMove>> moves_by_session) {

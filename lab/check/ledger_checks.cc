@@ -145,9 +145,10 @@ class LedgerChecker {
   }
 
   /// A failure is inconclusive if the relay's own socket overflowed, because its counts then lack datagrams.
-  void judge_against_relay(Clause clause, GatewayId gateway, bool is_satisfied, const auto& describe_failure) {
+  void judge_against_relay(Clause clause, const SessionRecords& session, GatewayId gateway, bool is_satisfied,
+                           const auto& describe_failure) {
     results_[clause].judge_timed_case(
-        is_satisfied, [&] { return context_.rig.has_relay_overflowed(gateway); }, describe_failure);
+        is_satisfied, [&] { return context_.rig.has_lost_count(session, gateway); }, describe_failure);
   }
 
   void check_sent(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
@@ -166,7 +167,7 @@ class LedgerChecker {
       ++results_[Clause::ledger_sent].exempt_count;
       return;
     }
-    judge_against_relay(Clause::ledger_sent, gateway, is_bounded && is_declared, [&] {
+    judge_against_relay(Clause::ledger_sent, session, gateway, is_bounded && is_declared, [&] {
       return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
                          format_traffic(sent), format_traffic(account.wire),
                          is_bounded ? ", and no record says that it may lack its tail" : "");
@@ -177,16 +178,18 @@ class LedgerChecker {
     const GatewayState& state = gateways_[gateway];
     if (state.kill_count == 0) return;
     const std::int64_t limit = state.kill_count * state.thread_count * std::int64_t{kMaxBatchBurstCount};
-    judge_against_relay(Clause::ledger_sent, gateway, state.in_doubt_session_count <= limit, [&] {
-      return fmt::format(
-          "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,
-          state.in_doubt_session_count, limit);
-    });
+    results_[Clause::ledger_sent].judge_timed_case(
+        state.in_doubt_session_count <= limit, [&] { return context_.rig.has_lost_count(gateway); },
+        [&] {
+          return fmt::format(
+              "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,
+              state.in_doubt_session_count, limit);
+        });
   }
 
   void check_delivery(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
     const auto judge_bound = [&](std::string_view name, Traffic traffic, std::string_view limit_name, Traffic limit) {
-      judge_against_relay(Clause::ledger_delivery, gateway, is_within(traffic, limit), [&] {
+      judge_against_relay(Clause::ledger_delivery, session, gateway, is_within(traffic, limit), [&] {
         return fmt::format("{}: {} {}, but {} only {}", describe_flow(session, gateway), name, format_traffic(traffic),
                            limit_name, format_traffic(limit));
       });

@@ -54,37 +54,39 @@ RigHealth::RigHealth(const RunRecords& run) : run_(run) {
 
 void RigHealth::read_process_delays() {
   const IntervalSet client_pauses = collect_client_pauses(run_);
-  std::map<ProcessId, std::vector<Interval>> delays;
+  std::map<ThreadId, std::vector<Interval>> delays;
   for (const RigDelayRow& row : run_.rig_delays) {
     if (row.role == ProcessRole::gateway) continue;
-    if (row.overflow_count > 0) overflow_counts_[{row.role, row.index}] += row.overflow_count;
+    relay_shard_count_ = std::max<std::size_t>(relay_shard_count_, row.shard_count);
+    if (row.overflow_count > 0) overflow_counts_[{row.role, row.index, row.shard_index}] += row.overflow_count;
     Duration lateness = row.lateness;
     if (row.role == ProcessRole::client) lateness -= client_pauses.compute_overlap({row.time - lateness, row.time});
     max_lateness_ = std::max(max_lateness_, lateness);
-    if (lateness > kNormalLateness) delays[{row.role, row.index}].push_back({row.time - lateness, row.time});
+    if (lateness > kNormalLateness)
+      delays[{row.role, row.index, row.shard_index}].push_back({row.time - lateness, row.time});
   }
-  for (auto& [id, intervals] : delays) process_delays_.emplace(id, std::move(intervals));
+  for (auto& [id, intervals] : delays) thread_delays_.emplace(id, std::move(intervals));
   for (const auto& [id, count] : overflow_counts_) {
     invalidity_reasons_.push_back(
-        fmt::format("the socket of {} {} overflowed {} times, so the wire table is incomplete", get_enum_name(id.first),
-                    id.second, count));
+        fmt::format("the socket of {} {} overflowed {} times, so the wire table is incomplete", get_enum_name(id.role),
+                    id.index, count));
   }
 }
 
 IntervalSet RigHealth::find_late_periods(const SessionRecords& session) const {
   std::vector<Interval> periods;
-  const auto add_process = [&](ProcessRole role, std::uint32_t index, Interval interval) {
-    const auto entry = process_delays_.find({role, index});
-    if (entry != process_delays_.end()) std::ranges::copy(entry->second.clip_to(interval), std::back_inserter(periods));
+  const auto add_thread = [&](ThreadId thread, Interval interval) {
+    const auto entry = thread_delays_.find(thread);
+    if (entry != thread_delays_.end()) std::ranges::copy(entry->second.clip_to(interval), std::back_inserter(periods));
   };
   const Interval lifetime{session.plan.start_time, kEndOfTime};
-  add_process(ProcessRole::desktop, session.process_index, lifetime);
-  add_process(ProcessRole::client, session.process_index, lifetime);
-  add_process(ProcessRole::relay, session.host_index, lifetime);
+  add_thread({ProcessRole::desktop, session.process_index}, lifetime);
+  add_thread({ProcessRole::client, session.process_index}, lifetime);
+  add_thread(get_relay_thread(session.host_index, session), lifetime);
   Duration previous_frame_time = lifetime.begin;
   for (const Attachment& attachment : session.attachments) {
-    add_process(ProcessRole::relay, run_.gateways[attachment.gateway].host_index,
-                {previous_frame_time, attachment.interval.end});
+    add_thread(get_relay_thread(run_.gateways[attachment.gateway].host_index, session),
+               {previous_frame_time, attachment.interval.end});
     previous_frame_time = attachment.last_frame_time;
   }
   return IntervalSet(std::move(periods));
@@ -133,19 +135,42 @@ bool RigHealth::explains_interruption(const SessionRecords& session, Interval in
 bool RigHealth::is_disturbed(const SessionRecords& session, Interval interval) const {
   if (invalidity_reasons_.empty()) return false;
   // The kernel does not record when a socket overflows.
-  return overflow_counts_.contains({ProcessRole::relay, session.host_index}) ||
-         std::ranges::any_of(session.wire_gateways, [&](GatewayId gateway) { return has_relay_overflowed(gateway); }) ||
+  return overflow_counts_.contains(get_relay_thread(session.host_index, session)) ||
+         std::ranges::any_of(session.wire_gateways,
+                             [&](GatewayId gateway) { return has_lost_count(session, gateway); }) ||
          get_late_periods(session).intersects(include_recovery_time(interval));
 }
 
-bool RigHealth::is_relay_disturbed(GatewayId gateway, Interval interval) const {
-  const auto entry = process_delays_.find({ProcessRole::relay, run_.gateways[gateway].host_index});
-  const bool was_late = entry != process_delays_.end() && entry->second.intersects(include_recovery_time(interval));
-  return has_relay_overflowed(gateway) || (was_late && !invalidity_reasons_.empty());
+bool RigHealth::was_late(ThreadId thread, Interval interval) const {
+  const auto entry = thread_delays_.find(thread);
+  return entry != thread_delays_.end() && entry->second.intersects(include_recovery_time(interval));
 }
 
-bool RigHealth::has_relay_overflowed(GatewayId gateway) const {
-  return overflow_counts_.contains({ProcessRole::relay, run_.gateways[gateway].host_index});
+bool RigHealth::is_relay_disturbed(GatewayId gateway, Interval interval) const {
+  if (invalidity_reasons_.empty()) return false;
+  for (std::size_t index = 0; index < relay_shard_count_; ++index) {
+    if (was_late({ProcessRole::relay, run_.gateways[gateway].host_index, index}, interval)) return true;
+  }
+  return has_lost_count(gateway);
+}
+
+bool RigHealth::is_count_disturbed(const SessionRecords& session, GatewayId gateway, Interval interval) const {
+  if (invalidity_reasons_.empty()) return false;
+  return has_lost_count(session, gateway) ||
+         was_late(get_relay_thread(run_.gateways[gateway].host_index, session), interval);
+}
+
+bool RigHealth::has_lost_count(GatewayId gateway) const {
+  return std::ranges::any_of(overflow_counts_, [&](const auto& entry) {
+    return entry.first.role == ProcessRole::client || entry.first.index == run_.gateways[gateway].host_index;
+  });
+}
+
+bool RigHealth::has_lost_count(const SessionRecords& session, GatewayId gateway) const {
+  const std::uint32_t host_index = run_.gateways[gateway].host_index;
+  return overflow_counts_.contains(get_relay_thread(host_index, session)) ||
+         overflow_counts_.contains({ProcessRole::tap, host_index}) ||
+         overflow_counts_.contains({ProcessRole::client, session.process_index});
 }
 
 }  // namespace vuora

@@ -33,10 +33,13 @@ class RigHealth {
   /// Returns whether the run is invalid, and the session's rig was late in `interval` or shortly before. Such lateness
   /// acts as faults that no event records. Both functions above include this case.
   [[nodiscard]] bool is_disturbed(const SessionRecords& session, Interval interval) const;
-  /// The same for the relay of a gateway's host.
+  /// The same for any thread of the relay of a gateway's host.
   [[nodiscard]] bool is_relay_disturbed(GatewayId gateway, Interval interval) const;
-  /// Returns whether that relay lost datagrams before it counted them.
-  [[nodiscard]] bool has_relay_overflowed(GatewayId gateway) const;
+  /// The same for what counted the datagrams from `gateway` to `session`.
+  [[nodiscard]] bool is_count_disturbed(const SessionRecords& session, GatewayId gateway, Interval interval) const;
+  /// Returns whether the rig lost datagrams from `gateway` before it counted them: of any session, or of `session`.
+  [[nodiscard]] bool has_lost_count(GatewayId gateway) const;
+  [[nodiscard]] bool has_lost_count(const SessionRecords& session, GatewayId gateway) const;
 
   [[nodiscard]] const std::vector<ValidityScope>& get_scopes() const { return scopes_; }
   /// Returns why the run is invalid whatever its results, which is empty for a valid run.
@@ -44,17 +47,28 @@ class RigHealth {
   [[nodiscard]] Duration get_max_lateness() const { return max_lateness_; }
 
  private:
-  /// A relay has the index of its host.
-  using ProcessId = std::pair<ProcessRole, std::uint32_t>;
+  /// A relay and a tap have the index of their host.
+  struct ThreadId {
+    ProcessRole role = ProcessRole::relay;
+    std::uint32_t index = 0;
+    std::size_t shard_index = 0;
 
+    auto operator<=>(const ThreadId&) const = default;
+  };
+
+  [[nodiscard]] ThreadId get_relay_thread(std::uint32_t host_index, const SessionRecords& session) const {
+    return {ProcessRole::relay, host_index, session.plan.link_index % relay_shard_count_};
+  }
+  [[nodiscard]] bool was_late(ThreadId thread, Interval interval) const;
   void read_process_delays();
   [[nodiscard]] IntervalSet find_late_periods(const SessionRecords& session) const;
   void add_scope(std::string name, std::span<const AttachedSession> members, Interval interval);
   void add_fault_scope(GatewayId gateway, Action action, Interval interval);
 
   const RunRecords& run_;
-  std::map<ProcessId, IntervalSet> process_delays_;  // Omits the processes that were never late.
-  std::map<ProcessId, std::int64_t> overflow_counts_;
+  std::size_t relay_shard_count_ = 1;
+  std::map<ThreadId, IntervalSet> thread_delays_;  // Omits the threads that were never late.
+  std::map<ThreadId, std::int64_t> overflow_counts_;
   std::vector<IntervalSet> late_periods_;  // By session id.
   std::vector<ValidityScope> scopes_;
   std::vector<std::string> invalidity_reasons_;

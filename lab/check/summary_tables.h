@@ -9,7 +9,7 @@
 
 namespace vuora {
 
-/// Returns the tables frame_delay, picture, message_delay, traffic, losses and left_out.
+/// Returns the tables frame_delay, picture, message_delay, traffic, losses, left_out and without_late_rig.
 [[nodiscard]] std::vector<ResultTable> build_group_tables(const Scenario& scenario,
                                                           std::span<const GroupStatistics> groups);
 [[nodiscard]] ResultTable build_move_table(const RunRecords& run,

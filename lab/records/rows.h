@@ -152,7 +152,7 @@ struct EventRow {
   std::uint32_t event_index = 0;  // In Scenario::events.
 };
 
-VUORA_ENUM(ProcessRole, gateway, desktop, client, relay);
+VUORA_ENUM(ProcessRole, gateway, desktop, client, relay, tap);
 
 struct ProcessRow {
   static constexpr std::string_view kTableName = "processes";
@@ -173,6 +173,10 @@ struct RigDelayRow {
   Duration time{};  // When the delay ended.
   Duration lateness{};
   std::uint32_t overflow_count = 0;
+  /// A relay thread carries the access links whose index modulo `shard_count` is `shard_index`. Both are 0 in the
+  /// runs of release 0.3.0 and earlier, where the row stands for the whole relay.
+  std::uint16_t shard_index = 0;
+  std::uint16_t shard_count = 0;
 };
 
 /// How busy the cores of one host of a real run were.
@@ -187,7 +191,8 @@ struct HostLoadRow {
 
 static_assert(sizeof(CapturedRow) == 48 && sizeof(OutcomeRow) == 40 && sizeof(WireRow) == 24 &&
                   sizeof(RelayDropRow) == 32 && sizeof(SendRow) == 64 && sizeof(MessageRow) == 24 &&
-                  sizeof(ChannelRow) == 32 && sizeof(UplinkRow) == 64 && sizeof(EventRow) == 24,
+                  sizeof(ChannelRow) == 32 && sizeof(UplinkRow) == 64 && sizeof(EventRow) == 24 &&
+                  sizeof(RigDelayRow) == 32,
               "the size of a stored row changed, so released runs would no longer open");
 
 }  // namespace vuora

@@ -29,6 +29,7 @@ RelayShard::RelayShard(const Scenario& scenario, const RelayConfig& config, Trun
                        const std::filesystem::path& run_directory)
     : scenario_(scenario),
       config_(config),
+      shard_index_(shard_index),
       trunks_(trunks),
       network_config_{run_directory, fmt::format("relay-{}-{}", config.host_index, shard_index)},
       delay_table_(run_directory, network_config_.part_name),
@@ -157,7 +158,14 @@ void RelayShard::deliver_due_packets() {
 
 void RelayShard::record_lateness(Duration lateness, Timestamp now) {
   if (lateness <= kMinRigDelay) return;
-  delay_table_.append_row({ProcessRole::relay, config_.host_index, now - network_config_.start_time, lateness});
+  record_delay({.time = now - network_config_.start_time, .lateness = lateness});
+}
+
+void RelayShard::record_delay(RigDelayRow row) {
+  row.shard_index = static_cast<std::uint16_t>(shard_index_);
+  row.shard_count = static_cast<std::uint16_t>(config_.thread_count);
+  row.index = config_.host_index;
+  delay_table_.append_row(row);
 }
 
 void RelayShard::wait_for_work() {
@@ -173,8 +181,7 @@ void RelayShard::wait_for_work() {
 void RelayShard::record_overflow() {
   const std::uint32_t uncounted_count = datagram_proxy_.get_overflow_count(Direction::from_gateway);
   if (uncounted_count > 0) {
-    delay_table_.append_row(
-        {.index = config_.host_index, .time = scenario_.duration, .overflow_count = uncounted_count});
+    record_delay({.time = scenario_.duration, .overflow_count = uncounted_count});
   }
   fmt::print(stderr, "{}: socket overflows: {} from gateways, {} from clients\n", network_config_.part_name,
              uncounted_count, datagram_proxy_.get_overflow_count(Direction::to_gateway));

@@ -33,11 +33,13 @@ class RelayShard final : private PacketRouter {
   void add_posted_stream();
   void deliver_due_packets();
   void record_lateness(Duration lateness, Timestamp now);
+  void record_delay(RigDelayRow row);
   void wait_for_work();
   void record_overflow();
 
   const Scenario& scenario_;
   const RelayConfig& config_;
+  std::size_t shard_index_;
   TrunkHub& trunks_;
   NetworkConfig network_config_;
   TableWriter<RigDelayRow> delay_table_;

@@ -19,6 +19,8 @@ constexpr double kTargetCoresPerThread = 0.35;
 /// this many threads, until each has this estimated load, at which it is half busy; see journal/rig-cost.md.
 constexpr double kBulkThreadCount = 5;
 constexpr double kMaxBulkCoresPerThread = 1.35;
+/// The gateway, the desktop, the client and the relay.
+constexpr double kRoleCount = 4;
 /// The heartbeats, echoes and checkpoints of a session that has a standby.
 constexpr double kFailoverEventHz = 50;
 /// With fewer, dividing a gateway's sessions by their standby would give uneven parts.
@@ -127,7 +129,7 @@ struct RigLoad {
   double total_cores = 0;
   std::uint32_t host_core_count = 1;
 
-  [[nodiscard]] double get_utilization() const { return total_cores * kEnumSize<ProcessRole> / host_core_count; }
+  [[nodiscard]] double get_utilization() const { return total_cores * kRoleCount / host_core_count; }
 
   /// Desktops, clients and the relay each get a third of the cores. More threads than that only add wake-ups.
   [[nodiscard]] double get_max_thread_count() const {

@@ -76,7 +76,28 @@ TEST_F(CheckTest, LeavesOutFailureOnlyWhileItsOwnRigWasLate) {
   EXPECT_DOUBLE_EQ(summary["figures"]["left_out_seconds"], 0.03);
   EXPECT_EQ(summary["left_out"][0]["frames"], 2);
   EXPECT_EQ(summary["left_out"][0]["p99_ms"], 270);
-  EXPECT_EQ(summary["frame_delay"][0]["p999_ms"], 16);
+  EXPECT_EQ(summary["frame_delay"][0]["p999_ms"], 270);
+  EXPECT_EQ(summary["without_late_rig"][0]["frames"], summary["frame_delay"][0]["frames"].get<int>() - 2);
+}
+
+TEST_F(CheckTest, ReportsFreezeDuringLateRigInItsFirstFigures) {
+  run_.make_frames_late({2s, 5s});
+  run_.add_row(RigDelayRow{.role = ProcessRole::client, .time = 7s, .lateness = 7s});
+  const nlohmann::json figures = read_summary()["figures"];
+  EXPECT_EQ(figures["light_p99_ms"], "inf");
+  EXPECT_EQ(figures["smooth_percent"], 20);
+  EXPECT_GT(figures["oldest_picture_ms"], 3'000);
+  EXPECT_GT(figures["worst_freeze_ms"], 3'000);
+  EXPECT_TRUE(figures["light_p99_without_late_rig_ms"].is_null());
+  EXPECT_TRUE(figures["smooth_without_late_rig_percent"].is_null());
+}
+
+TEST_F(CheckTest, AttributesFailureOnlyToRelayThreadOfItsSession) {
+  run_.get_rows<OutcomeRow>().back().time = 6260ms;
+  run_.add_row(RigDelayRow{.time = 6260ms, .lateness = 1s, .shard_index = 1, .shard_count = 2});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<RigDelayRow>().back().shard_index = 0;
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
 }
 
 TEST_F(CheckTest, AttributesFailureOnlyToRelaysOfItsSessionAndGateway) {

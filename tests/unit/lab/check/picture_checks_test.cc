@@ -69,8 +69,8 @@ TEST(SmoothSecondsTest, CountsStaticTicksAsSmoothAndSkippedTicksAsLost) {
       run.add_row(OutcomeRow{.frame_index = index, .time = time + 30ms, .reason = LossReason::encoder_skipped});
     }
     const GroupStatistics group = run.analyze_rows().groups.front();
-    EXPECT_EQ(group.smooth_second_count, is_skipped ? 1 : 5);
-    EXPECT_EQ(group.freeze_count, is_skipped ? 1 : 0);
+    EXPECT_EQ(group.pictures.smooth_second_count, is_skipped ? 1 : 5);
+    EXPECT_EQ(group.pictures.freeze_count, is_skipped ? 1 : 0);
     EXPECT_EQ(group.lost_frame_counts[LossReason::encoder_skipped], is_skipped ? 200 : 0);
     EXPECT_EQ(group.frame_delays.get_sample_count(), is_skipped ? 250 : 50);
     EXPECT_EQ(run.find_broken_clauses(), is_skipped ? "picture_age" : "");
@@ -80,7 +80,7 @@ TEST(SmoothSecondsTest, CountsStaticTicksAsSmoothAndSkippedTicksAsLost) {
 TEST(SmoothSecondsTest, AgesPictureWhileDesktopRecordsNoTickOfChangingScreen) {
   SyntheticRun run(SyntheticRun::format_group("a", 1));
   run.add_stream({.end = 2s});
-  EXPECT_EQ(run.analyze_rows().groups.front().smooth_second_count, 1);
+  EXPECT_EQ(run.analyze_rows().groups.front().pictures.smooth_second_count, 1);
   EXPECT_EQ(run.find_broken_clauses(), "picture_age");
 }
 
