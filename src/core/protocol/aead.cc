@@ -1,14 +1,12 @@
 #include "core/protocol/aead.h"
 
-#include <openssl/crypto.h>
-#include <openssl/hmac.h>
-
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
-#include <stdexcept>
+#include <string>
 #include <utility>
 
 #include "core/base/prefetch.h"
+#include "core/protocol/crypto.h"
 #include "core/protocol/gcm_key.h"
 
 namespace vuora {
@@ -33,23 +31,13 @@ KeyGeneration derive_generation(const Secret& secret, std::uint64_t index) {
   boost::endian::store_big_u64(context.data(), index);
   Secret material = derive_secret(secret, "vuora aead key", context);
   const GcmKeyBytes key_bytes = std::span(material).first<GcmKeyBytes::extent>();
-  KeyGeneration generation{.index = index, .key = create_ipsec_mb_gcm_key(key_bytes)};
-  if (!generation.key) generation.key = create_openssl_gcm_key(key_bytes);
+  KeyGeneration generation{.index = index, .key = create_gcm_key(key_bytes)};
   std::copy_n(&material[key_bytes.size()], sizeof(GcmNonce), generation.initialization_vector.begin());
-  OPENSSL_cleanse(material.data(), material.size());
+  erase_secret(material);
   return generation;
 }
 
 }  // namespace
-
-Secret extract_secret(const Secret& salt, ByteView key_material) {
-  Secret result{};
-  if (HMAC(EVP_sha256(), salt.data(), sizeof(salt), key_material.data(), key_material.size(), result.data(), nullptr) ==
-      nullptr) {
-    throw std::runtime_error("OpenSSL cannot compute HMAC-SHA256");
-  }
-  return result;
-}
 
 Secret derive_secret(const Secret& secret, std::string_view label, ByteView context) {
   // The first block of HKDF-Expand is the same HMAC, of the info followed by the byte 1.
@@ -83,7 +71,7 @@ AeadCipher::AeadCipher(const Secret& secret, unsigned key_update_shift)
 AeadCipher::AeadCipher(AeadCipher&&) noexcept = default;
 AeadCipher& AeadCipher::operator=(AeadCipher&&) noexcept = default;
 AeadCipher::~AeadCipher() {
-  if (state_) OPENSSL_cleanse(state_->secret.data(), sizeof(Secret));
+  if (state_) erase_secret(state_->secret);
 }
 
 void AeadCipher::seal_message(std::uint64_t sequence, ByteView associated_data, ByteView plaintext,

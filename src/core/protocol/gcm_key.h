@@ -1,6 +1,6 @@
 #pragma once
 
-// The two AES-128-GCM implementations behind AeadCipher.
+// The AES-128-GCM implementations behind AeadCipher.
 
 #include "core/protocol/aead.h"
 
@@ -28,6 +28,8 @@ class GcmKey {
   virtual void list_hot_memory(PrefetchList& /*list*/) const {}
 };
 
+/// Selects the fastest implementation for this processor.
+[[nodiscard]] std::unique_ptr<GcmKey> create_gcm_key(GcmKeyBytes key);
 [[nodiscard]] std::unique_ptr<GcmKey> create_openssl_gcm_key(GcmKeyBytes key);
 /// Returns null unless the processor is x86-64 with AES-NI.
 [[nodiscard]] std::unique_ptr<GcmKey> create_ipsec_mb_gcm_key(GcmKeyBytes key);

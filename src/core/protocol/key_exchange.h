@@ -4,13 +4,11 @@
 
 #include "core/protocol/aead.h"
 
-struct evp_pkey_st;
-
 namespace vuora {
 
 using PublicKey = std::array<std::uint8_t, 32>;
 
-/// An X25519 key pair from OpenSSL's random generator.
+/// An X25519 key pair from the system's random generator.
 class KeyPair {
  public:
   KeyPair();
@@ -20,7 +18,7 @@ class KeyPair {
   [[nodiscard]] std::optional<Secret> compute_shared_secret(const PublicKey& peer_key) const;
 
  private:
-  std::unique_ptr<evp_pkey_st, void (*)(evp_pkey_st*)> key_;
+  std::unique_ptr<void, void (*)(void*)> key_;  // The cryptographic library's private key.
   PublicKey public_key_{};
 };
 

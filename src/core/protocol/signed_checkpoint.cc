@@ -1,8 +1,7 @@
 #include "core/protocol/signed_checkpoint.h"
 
-#include <openssl/crypto.h>
-
 #include "core/protocol/codec.h"
+#include "core/protocol/crypto.h"
 
 namespace vuora {
 namespace {
@@ -32,8 +31,7 @@ SignedCheckpoint sign_checkpoint(const ClusterKey& key, const GatewayRecord& rec
 
 bool verify_checkpoint(const ClusterKey& key, const SignedCheckpoint& checkpoint) {
   const auto matches_signature = [&](ByteView encoded_record) {
-    return CRYPTO_memcmp(compute_signature(key, encoded_record).data(), checkpoint.signature.data(), sizeof(Secret)) ==
-           0;
+    return are_secrets_equal(compute_signature(key, encoded_record), checkpoint.signature);
   };
   if (matches_signature(Encoder().encode_message(checkpoint.record))) return true;
   // A state file can hold a checkpoint that was signed before an upgrade.

@@ -1,7 +1,6 @@
 #include "core/protocol/token.h"
 
 #include <fmt/core.h>
-#include <openssl/crypto.h>
 
 #include <boost/algorithm/string/trim.hpp>
 
@@ -9,6 +8,7 @@
 #include "core/base/byte_order_mark.h"
 #include "core/base/error.h"
 #include "core/protocol/codec.h"
+#include "core/protocol/crypto.h"
 #include "core/protocol/hex.h"
 
 namespace vuora {
@@ -181,8 +181,7 @@ Token issue_token(const ClusterKey& key, TokenClaims claims) {
 
 bool verify_token(const ClusterKey& key, const Token& token) {
   const Secret expected_key = derive_pre_shared_key(key, token.claims);
-  return key.key_id == token.claims.key_id &&
-         CRYPTO_memcmp(expected_key.data(), token.pre_shared_key.data(), expected_key.size()) == 0 &&
+  return key.key_id == token.claims.key_id && are_secrets_equal(expected_key, token.pre_shared_key) &&
          (token.sealed_claims.empty() || token.sealed_claims == seal_claims(key, token.claims));
 }
 

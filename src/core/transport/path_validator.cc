@@ -1,10 +1,9 @@
 #include "core/transport/path_validator.h"
 
-#include <openssl/sha.h>
-
 #include <algorithm>
 
 #include "core/protocol/codec.h"
+#include "core/protocol/crypto.h"
 
 namespace vuora {
 namespace {
@@ -20,9 +19,7 @@ PathChallenge derive_challenge(std::uint64_t seed, std::uint64_t index, const Ro
   ByteVector input;
   encode_value(std::array{seed, index}, input);
   encode_value(route, input);
-  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(input.data(), input.size(), digest.data());
-  return load_header<PathChallenge>(digest);
+  return load_header<PathChallenge>(compute_sha256(input));
 }
 
 }  // namespace

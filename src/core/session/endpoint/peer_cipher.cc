@@ -1,7 +1,6 @@
 #include "core/session/endpoint/peer_cipher.h"
 
-#include <openssl/crypto.h>
-
+#include "core/protocol/crypto.h"
 #include "core/transport/datagram_format.h"
 
 namespace vuora {
@@ -37,7 +36,7 @@ Secret PeerCipher::compute_authenticator(Role role, const KeyShare& share) const
 
 bool PeerCipher::add_peer(const KeyShare& share) {
   const Secret expected = compute_authenticator(role_ == Role::desktop ? Role::client : Role::desktop, share);
-  if (CRYPTO_memcmp(expected.data(), share.authenticator.data(), expected.size()) != 0) return false;
+  if (!are_secrets_equal(expected, share.authenticator)) return false;
   if (std::ranges::count(used_ids_, share.instance_id) > 0 ||
       std::ranges::count(candidate_peers_, share.instance_id, &Peer::instance_id) > 0) {
     return true;
