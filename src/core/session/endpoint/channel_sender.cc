@@ -12,7 +12,7 @@ constexpr int kMaxSegmentTimeoutExponent = 3;
 }  // namespace
 
 std::size_t ChannelSender::Stream::get_sendable_size() const {
-  return std::min<std::size_t>(
+  return std::min<std::uint64_t>(
       {unsent_bytes.size(), read_size + kChannelBufferSize - sent_size, ChannelSegment::kMaxDataSize});
 }
 
