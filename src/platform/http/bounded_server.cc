@@ -1,12 +1,8 @@
 #include "platform/http/bounded_server.h"
 
-#include <fmt/core.h>
 #include <poll.h>
-#include <spdlog/spdlog.h>
 
-#include "core/base/error.h"
 #include "platform/io/clock.h"
-#include "platform/io/file.h"
 #include "platform/io/tcp_socket.h"
 
 namespace vuora {
@@ -18,8 +14,6 @@ constexpr std::size_t kMaxRequestSize = 65'536;
 constexpr Duration kSocketTimeout = 2s;
 constexpr Duration kRequestReadTimeout = 10s;
 constexpr Duration kResponseWriteTimeout = 60s;
-/// How long a connection waits while another one loads the certificate.
-constexpr Duration kCertificateLoadTimeout = 500ms;
 
 class BoundedStream final : public httplib::Stream {
  public:
@@ -94,49 +88,17 @@ class BoundedStream final : public httplib::Stream {
 }  // namespace
 
 BoundedServer::BoundedServer(std::filesystem::path certificate_file, std::filesystem::path private_key_file)
-    : certificate_file_(std::move(certificate_file)), private_key_file_(std::move(private_key_file)) {
+    : certificate_({std::move(certificate_file), std::move(private_key_file)}) {
   // httplib builds a static table for its first request. TSan cannot see that table's guard in the library, so this
   // builds it before any connection's thread starts.
   httplib::detail::BufferStream request;
   static_cast<httplib::Stream&>(request).write("GET / HTTP/1.1\r\n\r\n");
   bool is_closed = false;
   process_request(request, /*close_connection=*/true, is_closed, nullptr);
-
-  if (!certificate_file_.empty()) load_certificate();
-}
-
-void BoundedServer::load_certificate() {
-  std::string text = read_file(certificate_file_);
-  if (!text.empty() && text == certificate_text_) return;
-  auto owner = std::make_shared<httplib::SSLServer>(certificate_file_.c_str(), private_key_file_.c_str());
-  // Loading does not detect a key of another algorithm than the certificate's.
-  if (!owner->is_valid() || SSL_CTX_check_private_key(owner->ssl_context()) != 1) {
-    throw InputError(fmt::format("cannot load the PEM certificate {} with the private key {}",
-                                 certificate_file_.string(), private_key_file_.string()));
-  }
-  certificate_text_ = std::move(text);
-  const std::scoped_lock lock(context_mutex_);
-  tls_context_owner_ = std::move(owner);
-}
-
-std::shared_ptr<httplib::SSLServer> BoundedServer::refresh_tls_context() {
-  if (certificate_file_.empty()) return nullptr;
-  // TSan does not intercept a lock with a steady_clock deadline.
-  if (const std::unique_lock lock(load_mutex_, std::chrono::system_clock::now() + kCertificateLoadTimeout); lock) {
-    try {
-      load_certificate();
-      has_load_failed_ = false;
-    } catch (const std::exception& error) {
-      if (!std::exchange(has_load_failed_, true)) spdlog::warn("keeping the previous certificate: {}", error.what());
-    }
-  }
-  const std::scoped_lock lock(context_mutex_);
-  return tls_context_owner_;
 }
 
 bool BoundedServer::process_and_close_socket(socket_t socket) {
-  const std::shared_ptr<httplib::SSLServer> owner = refresh_tls_context();
-  BoundedStream stream(FileDescriptor(socket), owner ? owner->ssl_context() : nullptr,
+  BoundedStream stream(FileDescriptor(socket), certificate_.refresh_context().get(),
                        [this] { return svr_sock_ == INVALID_SOCKET; });
   bool is_closed = false;
   // httplib would truncate or repeat a body for a Range header, and still send the status 200.
