@@ -24,6 +24,8 @@ constexpr Duration kInputLimitDepth = 500ms;
 
 /// Handling a record takes about as long as decrypting this many bytes.
 constexpr std::size_t kMinRecordCost = 512;
+/// A TLS record with a WebSocket frame has this much framing, and takes as long to handle if it is empty.
+constexpr std::size_t kFramingSizePerRecord = 30;
 
 /// A read of this many records delays the other sessions, so the stream's reads are small for a while afterwards.
 constexpr std::size_t kFloodRecordCount = 1'000;
@@ -34,7 +36,8 @@ constexpr Duration kFloodDuration = 10s;
 
 StreamSocket::StreamSocket(AcceptedConnection connection, BufferPool& pool)
     : records_(std::move(connection.socket), connection.secrets.stream,
-               connection.claims.role == Role::desktop ? kMaxDesktopRecordSize : kMaxClientRecordSize, pool),
+               connection.claims.role == Role::desktop ? kMaxDesktopRecordSize : kMaxClientRecordSize, pool,
+               std::move(connection.layer)),
       input_limit_(kInputRateLimit, kInputLimitDepth, {}),
       peer_address_(connection.peer_address) {
   set_socket_option(get_descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentLowWatermark);
@@ -47,6 +50,9 @@ MutableByteView StreamSocket::limit_read_buffer(MutableByteView buffer, Timestam
 
 StreamRead StreamSocket::charge_read(std::size_t record_count, bool is_full, Timestamp now) {
   records_.list_hot_memory(key_memory_ = {});
+  if (StreamLayer* layer = records_.get_layer()) {
+    record_count = std::max(record_count, layer->take_framing_size() / kFramingSizePerRecord);
+  }
   const std::size_t size = records_.get_last_read_size();
   profile_.record_read(size, is_full, now);
   if (record_count >= kFloodRecordCount) flood_end_time_ = now + kFloodDuration;
@@ -61,6 +67,10 @@ void StreamSocket::write_message(ByteView message) {
 
 void StreamSocket::flush_output() {
   records_.flush_output();
+  if (StreamLayer* layer = records_.get_layer(); layer != nullptr && is_finishing_ && !has_output()) {
+    layer->finish_output();
+    records_.flush_output();
+  }
   if (is_finishing_ && !has_output()) ::shutdown(get_descriptor(), SHUT_WR);
 }
 

@@ -164,6 +164,9 @@ void Worker::open_stream(AcceptedConnection connection) {
   if (descriptor >= streams_.size()) streams_.resize(descriptor + 1);
   streams_[descriptor] = std::move(stream);
   shard_.handle_stream_opened(stream_id, claims, key_secret, datagram_secrets, get_monotonic_time());
+  // A layer may hold input that arrived with the end of the handshake.
+  if (streams_[descriptor]->socket.get_records().get_layer() != nullptr)
+    schedule_read(*streams_[descriptor], get_monotonic_time());
 }
 
 void Worker::read_datagrams() {

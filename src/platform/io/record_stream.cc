@@ -6,8 +6,12 @@
 namespace vuora {
 
 RecordStream::RecordStream(FileDescriptor socket, const ChannelSecrets& secrets, std::size_t max_body_size,
-                           BufferPool& pool)
-    : socket_(std::move(socket)), pool_(&pool), writer_(secrets.send), reader_(secrets.receive, max_body_size, pool) {}
+                           BufferPool& pool, std::unique_ptr<StreamLayer> layer)
+    : socket_(std::move(socket)),
+      layer_(std::move(layer)),
+      pool_(&pool),
+      writer_(secrets.send),
+      reader_(secrets.receive, max_body_size, pool) {}
 
 void RecordStream::queue_message(ByteView message, ByteView payload) {
   const std::size_t size = RecordWriter::get_message_record_size(message.size() + payload.size());
@@ -21,7 +25,7 @@ void RecordStream::queue_datagram(ByteView datagram) {
 void RecordStream::send_output(bool uses_small_segments) {
   constexpr std::size_t kMaxTcpOptionsSize = 40;
   const std::size_t max_size = uses_small_segments ? kMinTcpSegmentSize - kMaxTcpOptionsSize : SIZE_MAX;
-  while (unsent_size_ > 0) {
+  while (get_unsent_size() > 0) {
     boost::container::static_vector<ByteView, kMaxBuffersPerSend> buffers;
     std::size_t offered_size = 0;
     for (std::size_t index = 0; index < std::min(output_queue_.size(), kMaxBuffersPerSend); ++index) {
@@ -31,15 +35,16 @@ void RecordStream::send_output(bool uses_small_segments) {
       if (offered_size == max_size) break;
     }
     const std::span<const ByteView> offered(buffers.data(), buffers.size());
-    const TransferResult result =
-        uses_small_segments ? send_tcp_segment(socket_.get(), offered) : send_to_socket(socket_.get(), offered);
+    const TransferResult result = layer_                ? layer_->send_bytes(offered)
+                                  : uses_small_segments ? send_tcp_segment(socket_.get(), offered)
+                                                        : send_to_socket(socket_.get(), offered);
     if (result.status == TransferStatus::success) {
       remove_sent_bytes(result.size);
     } else if (result.status != TransferStatus::would_block) {
       shut_down_socket(socket_.get(), ShutdownMode::both);  // Makes the socket readable, whatever the error was.
       remove_sent_bytes(unsent_size_);
     }
-    if (result.size < offered_size) return;
+    if (result.status == TransferStatus::would_block || result.size < offered_size) return;
   }
 }
 
@@ -68,7 +73,7 @@ void RecordStream::remove_sent_bytes(std::size_t size) {
 }
 
 ByteView RecordStream::receive_bytes(MutableByteView scratch) {
-  const TransferResult result = receive_from_socket(socket_.get(), scratch);
+  const TransferResult result = layer_ ? layer_->receive_bytes(scratch) : receive_from_socket(socket_.get(), scratch);
   if (result.size == 0 && result.status != TransferStatus::would_block) has_ended_ = true;
   return scratch.first(result.size);
 }

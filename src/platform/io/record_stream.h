@@ -2,6 +2,7 @@
 
 #include "core/protocol/stream_record.h"
 #include "platform/io/file_descriptor.h"
+#include "platform/io/stream_layer.h"
 
 namespace vuora {
 
@@ -9,13 +10,16 @@ namespace vuora {
 /// bounds get_unsent_size. Not thread-safe.
 class RecordStream {
  public:
-  RecordStream(FileDescriptor socket, const ChannelSecrets& secrets, std::size_t max_body_size, BufferPool& pool);
+  /// All bytes pass through `layer`, unless it is null.
+  RecordStream(FileDescriptor socket, const ChannelSecrets& secrets, std::size_t max_body_size, BufferPool& pool,
+               std::unique_ptr<StreamLayer> layer = nullptr);
 
   [[nodiscard]] int get_socket() const { return socket_.get(); }
+  [[nodiscard]] StreamLayer* get_layer() const { return layer_.get(); }
 
   /// Sends in TCP segments that fit any MTU, because Linux retransmits a larger one for ever if ICMP is filtered.
-  /// Only flush_full_segments is exempt.
-  void limit_segment_size() { is_segment_size_limited_ = true; }
+  /// Only flush_full_segments and a layer are exempt.
+  void limit_segment_size() { is_segment_size_limited_ = !layer_; }
 
   /// Seals `message` followed by `payload` straight into the output queue.
   void queue_message(ByteView message, ByteView payload = {});
@@ -24,16 +28,16 @@ class RecordStream {
   /// receive_records reports the failure after the peer's last records.
   void flush_output() { send_output(is_segment_size_limited_); }
   void flush_full_segments() { send_output(false); }
-  [[nodiscard]] std::size_t get_unsent_size() const { return unsent_size_; }
+  [[nodiscard]] std::size_t get_unsent_size() const { return unsent_size_ + (layer_ ? layer_->get_unsent_size() : 0); }
   /// Removes the queued records of which no byte is sent, and returns their number. All must be datagrams.
   std::size_t discard_unsent_datagrams();
 
   /// Reads once into `scratch`, and calls `handle_record(StreamRecord)`, which must not destroy the stream, for each
-  /// completed record. Returns whether the read filled `scratch`, in which case more input may be waiting.
+  /// completed record. Returns whether more input may be waiting.
   template <typename Handler>
   bool receive_records(MutableByteView scratch, Handler handle_record) {
     ByteView input = receive_bytes(scratch);
-    const bool is_full = input.size() == scratch.size();
+    const bool is_full = layer_ ? layer_->may_have_input() : input.size() == scratch.size();
     last_read_size_ = input.size();
     while (std::optional<StreamRecord> record = reader_.read_record(input)) handle_record(std::move(*record));
     return is_full && !has_failed();
@@ -54,6 +58,7 @@ class RecordStream {
   [[nodiscard]] ByteView receive_bytes(MutableByteView scratch);
 
   FileDescriptor socket_;
+  std::unique_ptr<StreamLayer> layer_;
   BufferPool* pool_;
   RecordWriter writer_;
   RecordReader reader_;

@@ -6,6 +6,7 @@
 #include "core/base/socket_address.h"
 #include "core/protocol/token.h"
 #include "platform/io/file_descriptor.h"
+#include "platform/io/stream_layer.h"
 
 namespace vuora {
 
@@ -15,6 +16,7 @@ struct AcceptedConnection {
   TokenClaims claims;
   ConnectionSecrets secrets;
   Secret key_secret{};  // Of the key that authenticated `claims`. A reload may give its id to another secret.
+  std::unique_ptr<StreamLayer> layer;  // Set if the connection's bytes are inside another protocol.
 };
 
 struct HandshakeCounters {
