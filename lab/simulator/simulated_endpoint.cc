@@ -55,7 +55,7 @@ void SimulatedEndpoint::reset_connections() {
 }
 
 void SimulatedEndpoint::open_connection(ConnectionHandle connection_handle, const std::string& address,
-                                        const Token& token) {
+                                        const Token& token, DialRequest /*request*/) {
   const PacketHeader header{
       .direction = Direction::to_gateway,
       .peer_role = role_,

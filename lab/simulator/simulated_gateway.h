@@ -23,7 +23,12 @@ class SimulatedGateway final : public SimulatedProcess {
 
   [[nodiscard]] bool is_running() const { return core_ != nullptr; }
   [[nodiscard]] GatewayHost& get_host() { return host_; }
-  void set_membership(std::vector<GatewayAddresses> gateways) { core_->set_membership(std::move(gateways)); }
+  void set_membership(const std::vector<GatewayAddresses>& gateways) {
+    std::vector<FleetEntry> entries;
+    entries.reserve(gateways.size());
+    for (const GatewayAddresses& addresses : gateways) entries.push_back({.addresses = addresses});
+    core_->set_membership(std::move(entries));
+  }
 
  private:
   enum class Phase : std::uint8_t { serving, draining, closing };

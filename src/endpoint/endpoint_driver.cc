@@ -31,8 +31,8 @@ void EndpointDriver::fire_timer() {
   update_timer();
 }
 
-void EndpointDriver::open_connection(ConnectionHandle connection_handle, const std::string& address,
-                                     const Token& token) {
+void EndpointDriver::open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
+                                     DialRequest /*request*/) {
   connections_.emplace(connection_handle, open_socket_connection(environment_, *this, connection_handle,
                                                                  options_.apply_override(address), token));
 }

@@ -26,7 +26,8 @@ class EndpointDriver final : public EndpointIo, public ConnectionOwner {
 
   void fire_timer();
 
-  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) override;
+  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
+                       DialRequest request) override;
   void prefetch_addresses(std::span<const std::string> addresses) override;
   void close_connection(ConnectionHandle connection_handle) override;
   void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;

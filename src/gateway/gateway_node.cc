@@ -182,8 +182,8 @@ void GatewayNode::set_members(const std::vector<FleetMember>& members) {
 }
 
 void GatewayNode::publish_members() {
-  std::vector<GatewayAddresses> gateways;
-  for (FleetMember& member : fleet_.get_members()) gateways.push_back(std::move(member.addresses));
+  std::vector<FleetEntry> gateways;
+  for (FleetMember& member : fleet_.get_members()) gateways.push_back({.addresses = std::move(member.addresses)});
   spdlog::info("the fleet has {} gateways", gateways.size());
   data_plane_->get_core().set_membership(std::move(gateways));
 }

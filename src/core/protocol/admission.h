@@ -1,7 +1,7 @@
 #pragma once
 
-// What an endpoint and a gateway exchange before the key exchange. None of it is authenticated, so it only orders and
-// delays dials.
+// What an endpoint and a gateway exchange before the key exchange. Both messages are sealed with the token's key, but
+// a request may be a replay, and the access policy has not seen its token.
 
 #include <vector>
 
@@ -20,6 +20,8 @@ struct DialRequest {
   DialPurpose purpose = DialPurpose::login;
   bool accepts_redirect = false;  // The endpoint has no fleet list.
 };
+
+inline constexpr Duration kMaxRetryDelay = 10s;
 
 /// Replaces the gateway's side of the handshake.
 struct DialRefusal {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/protocol/types.h"
+#include "core/protocol/messages.h"
 
 namespace vuora {
 
@@ -11,6 +11,15 @@ struct GatewayLoad {
   std::uint32_t free_slot_count = 0;  // 0 only if the gateway is full.
 
   bool operator==(const GatewayLoad&) const = default;
+};
+
+/// One gateway of the fleet, as another gateway knows it.
+struct FleetEntry {
+  GatewayAddresses addresses;
+  std::string zone;                 // Empty if the gateway has none.
+  std::optional<GatewayLoad> load;  // Unset if it is unknown.
+
+  bool operator==(const FleetEntry&) const = default;
 };
 
 }  // namespace vuora

@@ -214,13 +214,14 @@ Json merge_session_lists(const std::vector<Json>& lists) {
 }
 
 Json describe_fleet(const std::vector<Json>& summaries, std::size_t duplicate_session_count) {
-  std::vector<GatewayLoad> loads;
+  std::vector<GatewayCapacity> loads;
   std::size_t session_count = 0;
   std::size_t missing_standby_count = 0;
   std::size_t degraded_count = 0;
   for (const Json& summary : summaries) {
     if (summary.contains("error")) continue;
-    GatewayLoad& load = loads.emplace_back(GatewayLoad{summary.at("active_sessions"), 0, summary.at("offered_mbps")});
+    GatewayCapacity& load =
+        loads.emplace_back(GatewayCapacity{summary.at("active_sessions"), 0, summary.at("offered_mbps")});
     // Only the sum over the gateways is used.
     const std::size_t removed_count = std::min(duplicate_session_count, load.active_session_count);
     load.active_session_count -= removed_count;
@@ -267,12 +268,12 @@ Json describe_session(SessionId session_id, const std::vector<Json>& connections
   return report;
 }
 
-std::size_t count_tolerated_failures(const std::vector<GatewayLoad>& gateways) {
+std::size_t count_tolerated_failures(const std::vector<GatewayCapacity>& gateways) {
   std::vector<double> slot_counts;
   std::vector<double> pacing_rates;
   double session_count = 0;
   double offered_mbps = 0;
-  for (const GatewayLoad& gateway : gateways) {
+  for (const GatewayCapacity& gateway : gateways) {
     slot_counts.push_back(static_cast<double>(gateway.max_sessions));
     pacing_rates.push_back(gateway.pacing_mbps);
     session_count += static_cast<double>(gateway.active_session_count);

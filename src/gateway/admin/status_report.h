@@ -26,7 +26,7 @@ inline constexpr std::string_view kCatchingUpState = "catching_up";
 [[nodiscard]] Json describe_session(SessionId session_id, const std::vector<Json>& connections,
                                     const std::vector<MinuteTotals>& history);
 
-struct GatewayLoad {
+struct GatewayCapacity {
   std::size_t active_session_count = 0;
   std::size_t max_sessions = 0;  // 0 for a gateway that is draining, as is `pacing_mbps`.
   double offered_mbps = 0;
@@ -35,7 +35,7 @@ struct GatewayLoad {
 
 /// Returns how many gateways, whichever they are, can fail while the others have a slot for every session, and uplink
 /// for the offered load or for 4 Mbps per session, whichever is less.
-[[nodiscard]] std::size_t count_tolerated_failures(const std::vector<GatewayLoad>& gateways);
+[[nodiscard]] std::size_t count_tolerated_failures(const std::vector<GatewayCapacity>& gateways);
 
 /// Returns false if a gateway in this summary `state` takes no session, whatever its load.
 [[nodiscard]] bool accepts_moves(std::string_view state);

@@ -65,7 +65,7 @@ class EndpointLoopTest : public testing::Test, protected RecordingEndpoint::Scri
     loop_.add_endpoint(
         [&](EndpointIo& io, Timestamp) {
           io_ = &io;
-          io.open_connection(kConnection, address, token);
+          io.open_connection(kConnection, address, token, {});
           return std::make_unique<RecordingEndpoint>(static_cast<Script&>(*this));
         },
         options_);

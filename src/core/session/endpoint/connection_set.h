@@ -304,7 +304,7 @@ class ConnectionSet {
   }
 
   Connection* dial_connection(const DialTarget& target, bool is_retry, Timestamp now) {
-    io_.open_connection(++last_connection_handle_, target.address, token_);
+    io_.open_connection(++last_connection_handle_, target.address, token_, {});
     connections_.push_back(std::make_unique<Connection>(
         ConnectionParameters{io_, local_clock_, last_connection_handle_, target, is_retry, now}));
     return connections_.back().get();

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "core/protocol/admission.h"
 #include "core/protocol/token.h"
 #include "core/transport/datagram_arrival.h"
 
@@ -22,7 +23,8 @@ class EndpointIo {
 
   /// Connects to `address` (host:port) and runs the handshake. For a client it also opens a UDP socket to `address`.
   /// There is no timeout: the endpoint closes a connection that takes too long.
-  virtual void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) = 0;
+  virtual void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
+                               DialRequest request) = 0;
   /// Resolves the host names of `addresses` in the background and in order, so that a later open_connection to one of
   /// them does not wait for DNS. Replaces the previous list.
   virtual void prefetch_addresses(std::span<const std::string> /*addresses*/) {}
@@ -61,6 +63,11 @@ class Endpoint {
                                         Timestamp now) = 0;
   /// The connection's stream is gone, whether or not it had opened. Its datagrams are delivered until close_connection.
   virtual void handle_connection_failed(ConnectionHandle connection_handle, ConnectionError error, Timestamp now) = 0;
+  /// The gateway has answered with `refusal` in place of a handshake. The endpoint must close the connection.
+  virtual void handle_connection_refused(ConnectionHandle connection_handle, const DialRefusal& /*refusal*/,
+                                         Timestamp now) {
+    handle_connection_failed(connection_handle, ConnectionError::unreachable, now);
+  }
   /// The connection is slow to open, and `error` names the step that has not completed. The attempt continues.
   virtual void handle_connection_stalled(ConnectionHandle /*connection_handle*/, ConnectionError /*error*/,
                                          Timestamp /*now*/) {}

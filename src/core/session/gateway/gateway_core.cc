@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <bit>
+
 #include "core/protocol/codec.h"
 
 namespace vuora {
@@ -11,16 +13,32 @@ GatewayCore::GatewayCore(const GatewayCoreConfig& config, const AccessPolicy& po
       config_(config),
       policy_(policy),
       ledger_(ledger),
-      start_time_(now) {}
+      start_time_(now),
+      admission_(config.handshake_budget, now) {}
 
-void GatewayCore::set_membership(std::vector<GatewayAddresses> gateways) {
-  if (gateways.empty()) return;
+void GatewayCore::set_membership(std::vector<FleetEntry> entries) {
+  if (entries.empty()) return;
+  std::vector<GatewayAddresses> gateways;
+  gateways.reserve(entries.size());
+  for (FleetEntry& entry : entries) gateways.push_back(std::move(entry.addresses));
   std::ranges::sort(gateways, {}, &GatewayAddresses::gateway_id);
   ByteVector encoding;
   encode_value(gateways, encoding);
   const std::scoped_lock lock(membership_mutex_);
   gateways_ = std::move(gateways);
   membership_digest_ = XXH3_64bits(encoding.data(), encoding.size());
+}
+
+std::optional<DialRefusal> GatewayCore::admit_dial(const TokenClaims& claims, DialRequest request, Timestamp now) {
+  const std::scoped_lock lock(admission_mutex_);
+  const std::optional<Duration> retry_delay = admission_.admit_handshake(claims.session_id, request.purpose, now);
+  if (!retry_delay) return std::nullopt;
+  return DialRefusal{.reason = RefusalReason::busy, .retry_delay = *retry_delay};
+}
+
+void GatewayCore::record_handshake_cost(Duration cost) {
+  const std::scoped_lock lock(admission_mutex_);
+  admission_.record_cost(cost);
 }
 
 Membership GatewayCore::get_membership(Role role) const {
@@ -60,6 +78,18 @@ UplinkStatus GatewayCore::get_uplink_status(Timestamp now) const {
   UplinkStatus status = uplink_.get_status();
   status.health.uplink_loss_fraction = health_.estimate_uplink_loss(status.health.uplink_loss_fraction, now);
   return status;
+}
+
+GatewayLoad GatewayCore::get_coarse_load(Timestamp now) const {
+  const auto round_count = [](std::size_t count) {
+    constexpr int kSignificantBitCount = 5;
+    const int shift = std::max(static_cast<int>(std::bit_width(count)) - kSignificantBitCount, 0);
+    return static_cast<std::uint32_t>(count >> shift << shift);
+  };
+  const std::size_t session_count = active_session_count_;
+  return {.availability = get_availability(now),
+          .session_count = round_count(session_count),
+          .free_slot_count = round_count(config_.max_sessions - session_count)};
 }
 
 UplinkLoad GatewayCore::get_load() const {

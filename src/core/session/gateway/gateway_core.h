@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "core/ledger/ledger_sink.h"
+#include "core/protocol/gateway_load.h"
 #include "core/scheduler/shared_uplink.h"
 #include "core/session/gateway/access_policy.h"
 #include "core/session/gateway/gateway_core_config.h"
@@ -20,7 +21,11 @@ class GatewayCore {
   GatewayCore(const GatewayCoreConfig& config, const AccessPolicy& policy, LedgerSink& ledger, Timestamp now);
 
   /// Replaces the fleet list that the gateway gives to its peers. An empty list is ignored.
-  void set_membership(std::vector<GatewayAddresses> gateways);
+  void set_membership(std::vector<FleetEntry> entries);
+  /// Returns nothing if the handshake may proceed. The peer has shown that it holds a token with `claims`.
+  [[nodiscard]] std::optional<DialRefusal> admit_dial(const TokenClaims& claims, DialRequest request, Timestamp now);
+  /// Takes the time that an admitted handshake took on its thread.
+  void record_handshake_cost(Duration cost);
   /// Refuses new sessions, and asks the active ones to move, a few at a time.
   void start_drain();
   [[nodiscard]] bool is_draining() const { return is_draining_; }
@@ -40,6 +45,8 @@ class GatewayCore {
   /// Unlike that of SharedUplink::get_status, its loss excludes what the clients also lose with other gateways.
   [[nodiscard]] UplinkStatus get_uplink_status(Timestamp now) const;
   [[nodiscard]] UplinkLoad get_load() const;
+  /// Rounds the counts down, by at most 6%.
+  [[nodiscard]] GatewayLoad get_coarse_load(Timestamp now) const;
   [[nodiscard]] HealthMonitor& get_health() { return health_; }
   [[nodiscard]] LoadBalancer& get_balancer() { return balancer_; }
   [[nodiscard]] NetworkQueueTable& get_network_queues() { return network_queues_; }
@@ -67,6 +74,8 @@ class GatewayCore {
   std::atomic<std::uint64_t> membership_digest_ = 0;
   mutable std::mutex membership_mutex_;
   std::vector<GatewayAddresses> gateways_;
+  std::mutex admission_mutex_;
+  HandshakeAdmission admission_;
 };
 
 }  // namespace vuora

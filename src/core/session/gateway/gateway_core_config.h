@@ -4,6 +4,7 @@
 
 #include "core/protocol/types.h"
 #include "core/scheduler/scheduler_config.h"
+#include "core/session/gateway/handshake_admission.h"
 #include "core/transport/transport_config.h"
 
 namespace vuora {
@@ -20,6 +21,8 @@ struct GatewayCoreConfig {
   TransportConfig transport;
   SessionEventSink* event_sink = nullptr;              // Optional.
   std::function<WallTime()> read_wall_time = nullptr;  // Optional, for DesktopStart. It must be thread-safe.
+  std::string zone{};                                  // The failure domain. Empty if there is none.
+  HandshakeBudget handshake_budget{};
 
   /// Returns the limit on client connections, and so on ledger slots: primaries, standbys and closing connections.
   [[nodiscard]] std::size_t get_max_connections() const { return (max_sessions * 4) + 1'024; }

@@ -12,14 +12,14 @@ namespace {
 using testing::HasSubstr;
 
 TEST(ToleratedFailuresTest, IsLimitedBySlots) {
-  EXPECT_EQ(count_tolerated_failures(std::vector(40, GatewayLoad{750, 1'000, 3'000, 9'600})), 10U);
-  EXPECT_EQ(count_tolerated_failures(std::vector(40, GatewayLoad{751, 1'000, 3'000, 9'600})), 9U);
-  EXPECT_EQ(count_tolerated_failures(std::vector(3, GatewayLoad{0, 1'000, 0, 9'600})), 2U);
+  EXPECT_EQ(count_tolerated_failures(std::vector(40, GatewayCapacity{750, 1'000, 3'000, 9'600})), 10U);
+  EXPECT_EQ(count_tolerated_failures(std::vector(40, GatewayCapacity{751, 1'000, 3'000, 9'600})), 9U);
+  EXPECT_EQ(count_tolerated_failures(std::vector(3, GatewayCapacity{0, 1'000, 0, 9'600})), 2U);
 }
 
 TEST(ToleratedFailuresTest, IsLimitedByTheMinimumRateOfSessionsThatNeedIt) {
-  EXPECT_EQ(count_tolerated_failures(std::vector(4, GatewayLoad{100, 1'000, 2'500, 960})), 2U);
-  EXPECT_EQ(count_tolerated_failures(std::vector(4, GatewayLoad{100, 1'000, 100, 960})), 3U);
+  EXPECT_EQ(count_tolerated_failures(std::vector(4, GatewayCapacity{100, 1'000, 2'500, 960})), 2U);
+  EXPECT_EQ(count_tolerated_failures(std::vector(4, GatewayCapacity{100, 1'000, 100, 960})), 3U);
 }
 
 TEST(ToleratedFailuresTest, AssumesThatTheLargestGatewayFailsAndIgnoresDrainingOnes) {

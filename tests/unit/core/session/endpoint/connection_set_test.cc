@@ -8,7 +8,7 @@ namespace vuora {
 namespace {
 
 struct DialCountingIo final : EndpointIo {
-  void open_connection(ConnectionHandle, const std::string&, const Token&) override { ++dial_count; }
+  void open_connection(ConnectionHandle, const std::string&, const Token&, DialRequest) override { ++dial_count; }
   void close_connection(ConnectionHandle) override {}
   void send_stream_message(ConnectionHandle, ByteView, ByteView) override {}
   [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle) const override { return 0; }

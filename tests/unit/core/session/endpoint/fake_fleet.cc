@@ -54,7 +54,8 @@ void FakeFleet::run_session(DesktopSession& session, Duration duration) {
   }
 }
 
-void FakeFleet::open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) {
+void FakeFleet::open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
+                                DialRequest /*request*/) {
   session_id_ = token.claims.session_id;
   FakeGateway& gateway = get_gateway(std::stoi(address));
   ++gateway.dial_count;

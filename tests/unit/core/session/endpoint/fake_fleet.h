@@ -54,7 +54,8 @@ class FakeFleet : public EndpointIo {
   /// Returns the cipher of a client instance. The desktop must have sent its key share.
   [[nodiscard]] PeerCipher& get_client_cipher(std::uint64_t instance_id);
 
-  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) override;
+  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
+                       DialRequest request) override;
   void close_connection(ConnectionHandle connection_handle) override;
   void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
   [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;

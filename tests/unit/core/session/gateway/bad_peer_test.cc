@@ -188,7 +188,7 @@ TEST_F(BadPeerTest, BoundsLedgerSlotsOfConnectionFlood) {
   ConnectionHandle connection_handle = 1'000;
   expect_isolation([&] {
     if (++connection_handle % 4 != 0) return;
-    io.open_connection(connection_handle, "", token);
+    io.open_connection(connection_handle, "", token, {});
     send_message<ClientToGateway>(flooding.client_peer, Hello{});
     io.close_connection(connection_handle);
   });

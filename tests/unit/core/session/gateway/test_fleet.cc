@@ -23,7 +23,8 @@ void FleetEnd::reset_streams(GatewayId gateway_id) {
   }
 }
 
-void FleetEnd::open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) {
+void FleetEnd::open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
+                               DialRequest /*request*/) {
   dials_[connection_handle] = {static_cast<GatewayId>(std::stoi(address)), token};
 }
 
@@ -172,7 +173,7 @@ void TestFleet::run_end(FleetEnd& end) {
     link.peer.endpoint = end.endpoint_;
     link.peer.is_tunnelled = end.is_tunnelled;
     dial.peer = &link.peer;
-    end.get_sockets(connection_handle).open_connection(connection_handle, "", dial.token);
+    end.get_sockets(connection_handle).open_connection(connection_handle, "", dial.token, {});
   }
 }
 

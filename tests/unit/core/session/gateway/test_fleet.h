@@ -44,7 +44,8 @@ class FleetEnd : public EndpointIo {
     TestPeer* peer = nullptr;  // Set once the dial has reached its gateway.
   };
 
-  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) override;
+  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
+                       DialRequest request) override;
   [[nodiscard]] std::optional<ConnectionError> get_dial_error(ConnectionHandle /*connection_handle*/) const override {
     return ConnectionError::connect_timeout;
   }

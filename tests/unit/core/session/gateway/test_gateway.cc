@@ -44,7 +44,8 @@ ByteVector seal_datagram(AeadCipher& cipher, std::uint64_t nonce, std::size_t he
 
 }  // namespace
 
-void TestPeer::open_connection(ConnectionHandle connection_handle, const std::string& /*address*/, const Token& token) {
+void TestPeer::open_connection(ConnectionHandle connection_handle, const std::string& /*address*/, const Token& token,
+                               DialRequest /*request*/) {
   stream_id = stream_ids_[connection_handle] = gateway_.connections_.size();
   const auto serial = static_cast<std::uint8_t>(stream_id);
   const ChannelSecrets secrets{.send = {1, serial}, .receive = {2, serial}};

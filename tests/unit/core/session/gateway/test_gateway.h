@@ -39,7 +39,8 @@ class TestPeer final : public EndpointIo, public DesktopObserver, public ClientO
   std::vector<Duration> frame_latencies;  // Of the shown frames.
 
  private:
-  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) override;
+  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
+                       DialRequest request) override;
   void close_connection(ConnectionHandle connection_handle) override;
   void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
   [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle /*connection_handle*/) const override { return 0; }
