@@ -6,8 +6,20 @@ import pytest
 
 from fleet import Fleet
 from host_stalls import HostStallMonitor
+from isolation import confine_worker, enter_test_namespaces
 from lab import ExternalService, ScenarioRun
 from live_session import LiveSession
+
+
+def pytest_configure():
+    confine_worker()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_protocol():
+    """Also encloses the setup of wider fixtures. Their files outlive the test, but their servers become unreachable."""
+    with enter_test_namespaces():
+        yield
 
 
 @pytest.fixture(autouse=True)

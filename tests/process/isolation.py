@@ -1,0 +1,50 @@
+"""Separates concurrent tests: each test has its own namespaces, and each pytest-xdist worker its own cores."""
+
+import contextlib
+import ctypes
+import errno
+import os
+from pathlib import Path
+
+from kernel_network import CLONE_NEWNET, LIBC, run_ip
+from lab import run_program
+
+CLONE_NEWNS = 0x00020000
+CLONE_NEWIPC = 0x08000000
+MIN_CORES_PER_WORKER = 2
+# Gateways scan the first for each other's files. An X server replaces any socket in the second that has the number of
+# its display, and that number is unique only within its network namespace.
+PRIVATE_DIRECTORIES = (Path("/dev/shm"), Path("/tmp/.X11-unix"))
+
+
+def select_worker_cores(cores, worker_index, worker_count):
+    """Returns one worker's part of `cores`. Workers share a part only if it would have under MIN_CORES_PER_WORKER."""
+    part_count = max(min(worker_count, len(cores) // MIN_CORES_PER_WORKER), 1)
+    part_index = worker_index % part_count
+    return sorted(cores)[len(cores) * part_index // part_count : len(cores) * (part_index + 1) // part_count]
+
+
+def confine_worker():
+    """A test then neither delays another worker's processes nor measures their load as a stall of the host."""
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    os.sched_setaffinity(0, select_worker_cores(os.sched_getaffinity(0), worker_index, worker_count))
+
+
+@contextlib.contextmanager
+def enter_test_namespaces():
+    """Moves the calling thread to new network, mount and IPC namespaces, unless the user may not create them.
+
+    The thread stays there until the next call, because setns(2) refuses a mount namespace while a test's threads run.
+    """
+    if LIBC.unshare(CLONE_NEWNET | CLONE_NEWNS | CLONE_NEWIPC) != 0:
+        assert ctypes.get_errno() == errno.EPERM, os.strerror(ctypes.get_errno())
+        yield
+        return
+    run_program("mount", "--make-rprivate", "/")
+    run_ip("link set lo up")
+    with contextlib.ExitStack() as mounts:
+        for directory in PRIVATE_DIRECTORIES:
+            run_program("mount", "--mkdir=1777", "--types", "tmpfs", "tmpfs", directory)
+            mounts.callback(run_program, "umount", "--lazy", directory)
+        yield
