@@ -7,6 +7,7 @@
 
 #include "lab/check/messages.h"
 #include "lab/check/session_table.h"
+#include "lab/records/connection_rows.h"
 #include "lab/records/placement_rows.h"
 #include "platform/text/quote_text.h"
 #include "platform/text/table_printer.h"
@@ -169,6 +170,20 @@ void export_reliable_channels(const ExportContext& context) {
   });
 }
 
+void export_connections(const ExportContext& context) {
+  context.visit_rows<ConnectionRow>([&](const ConnectionRow& row) {
+    context.printer.add_row({to_cell(row.time), row.session_id, get_enum_name(row.role), row.gateway,
+                             get_enum_name(row.cause), get_enum_name(row.result)});
+  });
+}
+
+void export_states(const ExportContext& context) {
+  context.visit_rows<StateRow>([&](const StateRow& row) {
+    context.printer.add_row({to_cell(row.time), row.session_id, get_enum_name(row.role), get_enum_name(row.state),
+                             row.state == SessionState::active ? Cell(row.gateway) : Cell(), row.get_cause()});
+  });
+}
+
 void export_exemptions(const ExportContext& context) {
   const ExemptionTable table = compute_exemptions(RunRecords(context.run_directory));
   const auto print_list = [&](const Cell& session_id, const ExemptionList& list) {
@@ -214,6 +229,8 @@ constexpr auto kExportDefinitions = std::to_array<ExportDefinition>({
     {"session_hosts", export_session_hosts, "session_id,host,process"},
     {"gateway_hosts", export_gateway_hosts, "gateway,host"},
     {"channels", export_reliable_channels, "session_id,direction,stream_id,stage,time_ns,byte_count,corrupt"},
+    {"connections", export_connections, "time_ns,session_id,role,gateway,cause,result"},
+    {"states", export_states, "time_ns,session_id,role,state,gateway,cause"},
     {"exemptions", export_exemptions, "session_id,gateway,clause,begin_ns,end_ns,reason"},
 });
 

@@ -17,20 +17,42 @@ constexpr double kDefaultSlewRatePpm = 83'333;
 struct Occurrence {
   Duration time{};
   TomlTable* table = nullptr;
+  std::optional<GatewayId> zone_gateway;  // One of the gateways that the table's `zone` names.
 };
 
-void append_occurrences(TomlTable& table, Duration scenario_duration, std::vector<Occurrence>& occurrences) {
+bool takes_gateway(Action action) {
+  using enum Action;
+  return std::ranges::count(
+             std::array{pause_gateway, kill_gateway, start_gateway, drain_gateway, partition, set_uplink, set_ingest},
+             action) > 0;
+}
+
+/// Returns the gateways of the table's `zone`, or one empty value if it has none.
+std::vector<std::optional<GatewayId>> read_zone_gateways(TomlTable& table, const ClusterSettings& cluster) {
+  if (!table.has_key("zone") || !takes_gateway(table.read_enum<Action>("action").value())) return {std::nullopt};
+  if (table.has_key("gateway")) table.reject_key("zone", "replaces gateway; set only one of them");
+  std::vector<std::optional<GatewayId>> gateways;
+  for (GatewayId gateway = table.read_integer("zone", 0, cluster.zone_count - 1).value();
+       gateway < cluster.gateway_count; gateway += cluster.zone_count) {
+    gateways.emplace_back(gateway);
+  }
+  return gateways;
+}
+
+void append_occurrences(TomlTable& table, const Scenario& scenario, std::vector<Occurrence>& occurrences) {
   table.require_keys({"at_s", "action"});
-  Duration time = read_seconds(table, "at_s", 0, to_seconds(scenario_duration)).value_or(0s);
+  Duration time = read_seconds(table, "at_s", 0, to_seconds(scenario.duration)).value_or(0s);
   const auto interval = read_seconds(table, "repeat_every_s", 0.001, kMaxScenarioSeconds);
   const auto count = table.read_integer("repeat_count", 1, kMaxEventCount);
   if (interval || count > 1) table.require_keys({"repeat_every_s", "repeat_count"});
-  for (std::int64_t index = 0; index < count.value_or(1) && time <= scenario_duration; ++index) {
-    occurrences.push_back({time, &table});
+  const std::vector<std::optional<GatewayId>> gateways = read_zone_gateways(table, scenario.cluster);
+  for (std::int64_t index = 0; index < count.value_or(1) && time <= scenario.duration; ++index) {
+    for (const std::optional<GatewayId> gateway : gateways) occurrences.push_back({time, &table, gateway});
     time += interval.value_or(0s);
-  }
-  if (std::ssize(occurrences) > kMaxEventCount) {
-    table.reject_key("repeat_count", fmt::format("brings the scenario over its limit of {} events", kMaxEventCount));
+    if (std::ssize(occurrences) > kMaxEventCount) {
+      table.reject_key(count ? "repeat_count" : "at_s",
+                       fmt::format("brings the scenario over its limit of {} events", kMaxEventCount));
+    }
   }
 }
 
@@ -44,8 +66,10 @@ class EventReader {
         is_gateway_running_(scenario.cluster.gateway_count, true),
         current_uplinks_(scenario.cluster.gateway_count, {scenario.cluster.scheduler.uplink_rate}) {}
 
-  Event read_event(TomlTable& table, Duration time) {
-    Event event{.time = time, .action = table.read_enum<Action>("action").value_or(Action::set_trace)};
+  Event read_event(const Occurrence& occurrence) {
+    TomlTable& table = *occurrence.table;
+    zone_gateway_ = occurrence.zone_gateway;
+    Event event{.time = occurrence.time, .action = table.read_enum<Action>("action").value_or(Action::set_trace)};
     switch (event.action) {
       case Action::set_trace:
         read_trace_change(table, event);
@@ -120,6 +144,7 @@ class EventReader {
   }
 
   GatewayId read_gateway(TomlTable& table) const {
+    if (zone_gateway_) return *zone_gateway_;
     table.require_keys({"gateway"});
     return table.read_integer("gateway", 0, scenario_.cluster.gateway_count - 1).value_or(0);
   }
@@ -152,9 +177,11 @@ class EventReader {
     const GatewayId gateway = read_gateway(table);
     const bool is_start = event.action == Action::start_gateway;
     if (is_gateway_running_[gateway] == is_start) {
-      table.reject_key("gateway", fmt::format("must be a {} gateway for {} at {} s, got {}",
-                                              is_start ? "killed or drained" : "running", get_enum_name(event.action),
-                                              to_seconds(event.time), gateway));
+      table.reject_key(zone_gateway_ ? "zone" : "gateway",
+                       fmt::format("{} be a {} gateway for {} at {} s, got {}",
+                                   zone_gateway_ ? "names gateways that each must" : "must",
+                                   is_start ? "killed or drained" : "running", get_enum_name(event.action),
+                                   to_seconds(event.time), gateway));
     }
     is_gateway_running_[gateway] = is_start || event.action == Action::pause_gateway;
     event.gateway = gateway;
@@ -204,6 +231,7 @@ class EventReader {
 
   const Scenario& scenario_;
   TraceCache& traces_;
+  std::optional<GatewayId> zone_gateway_;  // Of the current occurrence.
   std::vector<Group> current_groups_;
   std::vector<bool> is_gateway_running_;
   std::vector<Uplink> current_uplinks_;
@@ -214,15 +242,13 @@ class EventReader {
 
 std::vector<Event> read_events(std::span<TomlTable> tables, const Scenario& scenario, TraceCache& traces) {
   std::vector<Occurrence> occurrences;
-  for (TomlTable& table : tables) append_occurrences(table, scenario.duration, occurrences);
+  for (TomlTable& table : tables) append_occurrences(table, scenario, occurrences);
   std::ranges::stable_sort(occurrences, {}, &Occurrence::time);
 
   EventReader reader(scenario, traces);
   std::vector<Event> events;
   events.reserve(occurrences.size());
-  for (const Occurrence& occurrence : occurrences) {
-    events.push_back(reader.read_event(*occurrence.table, occurrence.time));
-  }
+  for (const Occurrence& occurrence : occurrences) events.push_back(reader.read_event(occurrence));
   return events;
 }
 

@@ -21,6 +21,8 @@ ClusterSettings read_cluster(TomlTable table) {
   ClusterSettings cluster;
   SchedulerConfig& scheduler = cluster.scheduler;
   cluster.gateway_count = table.read_integer("gateway_count", 1, kMaxGatewayCount).value_or(cluster.gateway_count);
+  cluster.zone_count = table.read_integer("zone_count", 1, cluster.gateway_count).value_or(cluster.zone_count);
+  cluster.seed_gateway = table.read_integer("seed_gateway", 0, cluster.gateway_count - 1);
   scheduler.uplink_rate = read_wire_rate(table, "uplink_mbps").value_or(scheduler.uplink_rate);
   cluster.uplink_queue_duration =
       read_milliseconds(table, "uplink_queue_ms", 0.1, 60'000).value_or(cluster.uplink_queue_duration);

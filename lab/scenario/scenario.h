@@ -124,6 +124,13 @@ struct ClusterSettings {
   std::optional<std::size_t> gateway_core_count;
   ServiceMode services = ServiceMode::embedded;
   IpVersion ip_version = IpVersion::v4;
+  std::uint32_t zone_count = 1;
+  std::optional<GatewayId> seed_gateway;  // The only gateway whose address the ends have at their start.
+
+  /// Returns the `zone` of the gateway's configuration, which is empty in a fleet of one zone.
+  [[nodiscard]] std::string get_zone_name(GatewayId gateway) const {
+    return zone_count > 1 ? "zone-" + std::to_string(gateway % zone_count) : "";
+  }
 };
 
 struct SessionPlan {

@@ -22,7 +22,8 @@ GatewayCoreConfig create_core_config(const ClusterSettings& cluster, GatewayId g
           .shard_count = cluster.thread_count.value_or(
               std::min(cluster.gateway_core_count.value_or(kDefaultShardCount), kMaxShardCount)),
           .scheduler = cluster.scheduler,
-          .transport = cluster.transport};
+          .transport = cluster.transport,
+          .zone = cluster.get_zone_name(gateway_id)};
 }
 
 }  // namespace

@@ -70,6 +70,7 @@ class ScriptedClient final : public ScriptedEndpoint, private ClientObserver {
   }
 
   void handle_session_event(const SessionEvent& event, Timestamp /*now*/) override {
+    record_state(event);
     if (event.state != SessionState::active) return;
     get_messages().start_channels(get_scenario_time());
     get_channel_script().start_writing(get_scenario_time());

@@ -77,8 +77,9 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
 
   void handle_token_expiring(Timestamp now) override { desktop_->renew_token(create_token(), now); }
 
+  void handle_session_event(const SessionEvent& event, Timestamp /*now*/) override { record_state(event); }
+
   // The encoder recovers only on a grant, and the scripted user holds no key.
-  void handle_session_event(const SessionEvent& /*event*/, Timestamp /*now*/) override {}
   void handle_frames_lost(const LossNotice& /*notice*/, Timestamp /*now*/) override {}
   void handle_input_reset(Timestamp /*now*/) override {}
 

@@ -23,6 +23,11 @@ void ScriptedEndpoint::handle_connection_failed(ConnectionHandle connection_hand
   session_->handle_connection_failed(connection_handle, error, advance_clock(now));
 }
 
+void ScriptedEndpoint::handle_connection_refused(ConnectionHandle connection_handle, const DialRefusal& refusal,
+                                                 Timestamp now) {
+  session_->handle_connection_refused(connection_handle, refusal, advance_clock(now));
+}
+
 void ScriptedEndpoint::handle_stream_message(ConnectionHandle connection_handle, ByteView message, Timestamp now) {
   session_->handle_stream_message(connection_handle, message, advance_clock(now));
 }
@@ -49,6 +54,9 @@ void ScriptedEndpoint::handle_timeout(Timestamp now) {
   if (session_ == nullptr) {
     EndpointConfig config = script_.create_endpoint_config(now);
     config.read_clock_slew = [this] { return clock_.get_slew(now_); };
+    config.record_dial = [this](const DialRecord& dial) {
+      script_.record_dial(dial, clock_.to_driver_time(dial.dial_time) - start_time_);
+    };
     session_ = &create_session(std::move(config), protocol_time);
     session_->handle_timeout(protocol_time);
   }

@@ -14,6 +14,7 @@ class ScriptedEndpoint : public Endpoint {
   void handle_connection_opened(ConnectionHandle connection_handle, const ChannelSecrets& datagram_secrets,
                                 Timestamp now) final;
   void handle_connection_failed(ConnectionHandle connection_handle, ConnectionError error, Timestamp now) final;
+  void handle_connection_refused(ConnectionHandle connection_handle, const DialRefusal& refusal, Timestamp now) final;
   void handle_stream_message(ConnectionHandle connection_handle, ByteView message, Timestamp now) final;
   void handle_datagram(ConnectionHandle connection_handle, const DatagramArrival& arrival, Timestamp now) final;
   [[nodiscard]] Timestamp get_next_timeout() const final;
@@ -38,6 +39,7 @@ class ScriptedEndpoint : public Endpoint {
   [[nodiscard]] MessageScript& get_messages() { return messages_; }
   [[nodiscard]] ChannelScript& get_channel_script() { return channel_script_; }
   [[nodiscard]] Token create_token() const { return script_.create_token(now_); }
+  void record_state(const SessionEvent& event) const { script_.record_state(event, get_scenario_time()); }
 
  private:
   /// Stores the driver's time and returns the protocol time.

@@ -85,6 +85,10 @@ EndpointConfig SessionScript::create_endpoint_config(Timestamp now) const {
       .preferred_gateway = get_group().gateway,
       .next_frame_index = resume_point.next_frame_index,
       .seed = derive_seed(get_enum_name(config.role), {scenario.seed, plan.session_id, config.restart_count})};
+  if (const std::optional<GatewayId> seed_gateway = scenario.cluster.seed_gateway) {
+    const GatewayAddresses seed = std::exchange(endpoint.gateways, {}).at(*seed_gateway);
+    endpoint.seed_addresses = {config.role == Role::desktop ? seed.desktop_address : seed.client_address};
+  }
   if (config.get_record_region) {
     endpoint.record_region = config.get_record_region(plan.session_id);
     return endpoint;
@@ -94,6 +98,25 @@ EndpointConfig SessionScript::create_endpoint_config(Timestamp now) const {
   create_directories(directory);
   endpoint.record_region = open_state_file(directory / format_state_file_name(endpoint), plan.session_id);
   return endpoint;
+}
+
+void SessionScript::record_dial(const DialRecord& dial, Duration time) const {
+  connection_writer->append_row({.session_id = static_cast<std::uint32_t>(plan.session_id),
+                                 .gateway = dial.target.gateway_id.value_or(scenario.cluster.seed_gateway.value_or(0)),
+                                 .time = time,
+                                 .role = config.role,
+                                 .cause = dial.purpose,
+                                 .result = dial.result});
+}
+
+void SessionScript::record_state(const SessionEvent& event, Duration time) const {
+  StateRow row{.session_id = static_cast<std::uint32_t>(plan.session_id),
+               .gateway = event.gateway_id,
+               .time = time,
+               .role = config.role,
+               .state = event.state};
+  event.cause.copy(row.cause.data(), row.cause.size());
+  state_writer->append_row(row);
 }
 
 std::vector<ResumePoint> load_resume_points(const Scenario& scenario, const WorkloadConfig& config) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/session/endpoint/endpoint_observer.h"
+#include "lab/records/connection_rows.h"
 #include "lab/records/table_writer.h"
 #include "lab/workload/protocol_clock.h"
 #include "lab/workload/workload.h"
@@ -20,6 +21,8 @@ struct SessionScript {
   SessionPlan plan;
   ResumePoint resume_point;
   TableWriter<ChannelRow>* channel_writer = nullptr;
+  TableWriter<ConnectionRow>* connection_writer = nullptr;
+  TableWriter<StateRow>* state_writer = nullptr;
 
   [[nodiscard]] const Group& get_group() const { return scenario.groups[plan.group_index]; }
   /// Both times are on the driver's clock.
@@ -28,6 +31,9 @@ struct SessionScript {
   [[nodiscard]] ProtocolClock create_clock() const;
   [[nodiscard]] Token create_token(Timestamp now) const;
   [[nodiscard]] EndpointConfig create_endpoint_config(Timestamp now) const;
+  /// `time` is the scenario's.
+  void record_dial(const DialRecord& dial, Duration time) const;
+  void record_state(const SessionEvent& event, Duration time) const;
 };
 
 /// Returns a ResumePoint for each session of the scenario. After a restart, they come from the run's records.

@@ -25,14 +25,18 @@ struct ProcessState {
         resume_points(load_resume_points(scenario, config)),
         frame_writer(config.run_directory, config.get_part_name()),
         message_writer(config.run_directory, config.get_part_name()),
-        channel_writer(config.run_directory, config.get_part_name()) {}
+        channel_writer(config.run_directory, config.get_part_name()),
+        connection_writer(config.run_directory, config.get_part_name()),
+        state_writer(config.run_directory, config.get_part_name()) {}
 
   [[nodiscard]] SessionScript create_script(const SessionPlan& plan) {
     return {.scenario = scenario,
             .config = config,
             .plan = plan,
             .resume_point = resume_points.at(plan.session_id),
-            .channel_writer = &channel_writer};
+            .channel_writer = &channel_writer,
+            .connection_writer = &connection_writer,
+            .state_writer = &state_writer};
   }
 
   const Scenario& scenario;
@@ -41,6 +45,8 @@ struct ProcessState {
   TableWriter<FrameRow> frame_writer;
   TableWriter<MessageRow> message_writer;
   TableWriter<ChannelRow> channel_writer;
+  TableWriter<ConnectionRow> connection_writer;
+  TableWriter<StateRow> state_writer;
 };
 
 struct Clip {

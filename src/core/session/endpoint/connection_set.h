@@ -30,7 +30,11 @@ class ConnectionSet {
 
   /// `io` and `token` must outlive the set.
   ConnectionSet(const EndpointConfig& config, EndpointIo& io, const Token& token)
-      : io_(io), token_(token), local_clock_(config.read_clock_slew), ranking_(config, Connection::kRole) {}
+      : io_(io),
+        token_(token),
+        local_clock_(config.read_clock_slew),
+        ranking_(config, Connection::kRole),
+        record_dial_(config.record_dial) {}
 
   [[nodiscard]] auto begin() const { return boost::make_indirect_iterator(connections_.begin()); }
   [[nodiscard]] auto end() const { return boost::make_indirect_iterator(connections_.end()); }
@@ -38,6 +42,9 @@ class ConnectionSet {
   /// Returns the minimum to the gateway that echoed last.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   [[nodiscard]] GatewayRanking& get_ranking() { return ranking_; }
+
+  /// Applies to the dials that follow.
+  void set_purpose(DialPurpose purpose) { purpose_ = purpose; }
 
   /// Replaces the fleet, and resolves its host names, so that a failover does not wait for DNS.
   void set_gateways(std::span<const GatewayAddresses> gateways) {
@@ -145,6 +152,14 @@ class ConnectionSet {
   void mark_opened(Connection& opened, Timestamp now) {
     const bool has_predecessor = find_gateway(opened.get_parameters().target)->may_recover(now);
     opened.mark_opened(has_predecessor ? now + kReplacementDelay : now);
+    record_result(opened, DialOutcome::opened);
+  }
+
+  /// Does nothing if the dial of `connection` already has a result.
+  void record_result(Connection& connection, DialOutcome result) const {
+    const ConnectionParameters& parameters = connection.get_parameters();
+    if (connection.mark_dial_ended())
+      record_dial_({parameters.target, parameters.purpose, parameters.dial_time, result});
   }
 
   /// Records a handshake, Welcome or echo on `answered`, which shows the other gateways' connections that this end
@@ -304,9 +319,9 @@ class ConnectionSet {
   }
 
   Connection* dial_connection(const DialTarget& target, bool is_retry, Timestamp now) {
-    io_.open_connection(++last_connection_handle_, target.address, token_, {});
+    io_.open_connection(++last_connection_handle_, target.address, token_, {.purpose = purpose_});
     connections_.push_back(std::make_unique<Connection>(
-        ConnectionParameters{io_, local_clock_, last_connection_handle_, target, is_retry, now}));
+        ConnectionParameters{io_, local_clock_, last_connection_handle_, target, is_retry, now, purpose_}));
     return connections_.back().get();
   }
 
@@ -314,6 +329,8 @@ class ConnectionSet {
   const Token& token_;
   UnslewedClock local_clock_;
   GatewayRanking ranking_;
+  std::function<void(const DialRecord&)> record_dial_;
+  DialPurpose purpose_ = DialPurpose::login;
   std::vector<std::unique_ptr<Connection>> connections_;
   ConnectionHandle last_connection_handle_ = 0;
   Duration round_trip_{};

@@ -3,11 +3,31 @@
 #include <functional>
 #include <memory>
 
-#include "core/protocol/messages.h"
+#include "core/protocol/admission.h"
 #include "core/protocol/token.h"
 #include "core/session/endpoint/record_store.h"
 
 namespace vuora {
+
+struct DialTarget {
+  std::optional<GatewayId> gateway_id;  // Unset for a seed address.
+  std::string address;
+
+  [[nodiscard]] bool is_same_gateway(const DialTarget& other) const {
+    return gateway_id == other.gateway_id && (gateway_id || address == other.address);
+  }
+};
+
+/// `opened`: the handshake completed. `busy`, `redirected`: the gateway sent a DialRefusal. `failed`: any
+/// ConnectionError. `abandoned`: the endpoint closed the dial, which had timed out or was no longer needed.
+VUORA_ENUM(DialOutcome, opened, busy, redirected, failed, abandoned);
+
+struct DialRecord {
+  const DialTarget& target;
+  DialPurpose purpose = DialPurpose::login;
+  Timestamp dial_time;
+  DialOutcome result = DialOutcome::opened;
+};
 
 struct EndpointConfig {
   Token token;
@@ -37,6 +57,8 @@ struct EndpointConfig {
   std::function<Duration()> read_clock_slew = [] { return Duration{}; };
   /// Returns the total time for which the host was suspended, and which the clock that supplies `now` omits.
   std::function<Duration()> read_suspended_duration = [] { return Duration{}; };
+  /// Called once for each dial, when its result is known.
+  std::function<void(const DialRecord&)> record_dial = [](const DialRecord& /*record*/) {};
 };
 
 /// `connecting` covers the start and every failover. `refused` is retried; `closed` is final.

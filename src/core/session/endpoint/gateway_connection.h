@@ -27,6 +27,7 @@ struct ConnectionParameters {
   DialTarget target;
   bool is_retry = false;  // The previous connection to this gateway failed.
   Timestamp dial_time;
+  DialPurpose purpose = DialPurpose::login;
 };
 
 /// What both roles keep of one connection to one gateway.
@@ -66,6 +67,8 @@ class GatewayConnection {
   void mark_needed(Timestamp now) { needed_time_ = now; }
   [[nodiscard]] Timestamp get_needed_time() const { return needed_time_; }
 
+  /// Returns true on the first call.
+  [[nodiscard]] bool mark_dial_ended() { return !std::exchange(has_dial_ended_, true); }
   /// The handshake has completed.
   void mark_opened(Timestamp hello_time);
   [[nodiscard]] bool has_opened() const { return hello_time_ != kNever; }
@@ -132,6 +135,7 @@ class GatewayConnection {
   ConnectionPhase phase_ = ConnectionPhase::dialling;
   Timestamp hello_time_ = kNever;
   Timestamp welcome_time_ = kNever;
+  bool has_dial_ended_ = false;
   bool has_sent_hello_ = false;
   bool has_stream_ = true;
   std::optional<CloseReason> close_reason_;  // From the gateway, if it still accepts handovers.

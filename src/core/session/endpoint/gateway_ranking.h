@@ -10,15 +10,6 @@ namespace vuora {
 /// Returns the rendezvous hash of a session and a gateway. The session prefers the gateway with the highest.
 [[nodiscard]] std::uint64_t compute_rendezvous_score(SessionId session_id, GatewayId gateway_id);
 
-struct DialTarget {
-  std::optional<GatewayId> gateway_id;  // Unset for a seed address.
-  std::string address;
-
-  [[nodiscard]] bool is_same_gateway(const DialTarget& other) const {
-    return gateway_id == other.gateway_id && (gateway_id || address == other.address);
-  }
-};
-
 /// The fleet in one session's order of preference, followed by the seed addresses, with the back-off of each.
 class GatewayRanking {
  public:

@@ -28,6 +28,7 @@ class SessionConnections : public Interface {
   void handle_connection_failed(ConnectionHandle connection_handle, ConnectionError error, Timestamp now) final {
     Connection* connection = find_connection(connection_handle);
     if (connection == nullptr) return;
+    connections_.record_result(*connection, DialOutcome::failed);
     if (!connection->is_closing()) connections_.record_failure(*connection);
     const bool was_dialling = connection->get_phase() == ConnectionPhase::dialling;
     connection->handle_stream_failure(now);
@@ -379,11 +380,18 @@ class SessionConnections : public Interface {
     return connection.get_heartbeat_time();
   }
 
+  [[nodiscard]] DialPurpose get_dial_purpose() const {
+    if (epoch_ == 0) return DialPurpose::login;
+    const bool is_served = primary_ != nullptr && primary_->reaches_peer() && !primary_->is_overdue();
+    return is_closing() || (is_served && !primary_->is_degraded()) ? DialPurpose::standby : DialPurpose::resume;
+  }
+
   void update_session(Timestamp now) {
     for (Connection& connection : connections_) connection.get_echoes().advance_time(now);
     send_due_hellos(now);
     remove_finished_connections(now);
     poll_close_request(now);
+    connections_.set_purpose(get_dial_purpose());
     if (close_reason_) {
       continue_close(*close_reason_, now);
     } else {
@@ -412,6 +420,7 @@ class SessionConnections : public Interface {
         retire_connection(connection, now);
         if ((is_closing() || connection.has_lost_access()) && connection.start_linger(now)) continue;
       }
+      connections_.record_result(connection, DialOutcome::abandoned);
       connection.close_sockets();
     }
     connections_.erase_finished_connections();

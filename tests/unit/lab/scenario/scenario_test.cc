@@ -1,6 +1,7 @@
 #include "lab/scenario/scenario.h"
 
 #include "platform/text/text_file.h"
+#include "support/inline_scenario.h"
 #include "support/input_error.h"
 #include "support/temporary_directory.h"
 
@@ -15,7 +16,7 @@ class ScenarioTest : public testing::Test {
     write_text_file(directory / "frames.csv", "timestamp_us,size_bytes,keyframe\n0,1000,1\n");
     write_text_file(directory / "link.csv", "time_ms,capacity_kbps\n0,4000\n100,12000\n");
     write_text_file(directory / "s.toml",
-                    "duration_s = 10\ncluster.gateway_count = 2\n"
+                    "duration_s = 10\ncluster = { gateway_count = 2, zone_count = 2 }\n"
                     "[[groups]]\nname = 'a'\nsession_count = 4\ntrace = 'frames.csv'\n" +
                         text);
     return load_scenario(directory / "s.toml");
@@ -68,6 +69,20 @@ TEST_F(ScenarioTest, ExpandsRepeatsUpToTheEnd) {
             std::tuple(9s, 500ms, 1U, PartitionSide::clients, PartitionDirection::in));
 }
 
+TEST_F(ScenarioTest, ExpandsZoneIntoItsGateways) {
+  const Scenario scenario = parse_scenario(
+      "duration_s = 9\ncluster = { gateway_count = 8, zone_count = 3 }\n"
+      "groups = [{ name = 'a', session_count = 1, trace = 'traces/static.csv' }]\n"
+      "[[events]]\nat_s = 5\naction = 'pause_gateway'\nzone = 2\nduration_s = 1\nrepeat_every_s = 2\nrepeat_count = "
+      "2\n");
+  std::vector<std::pair<Duration, GatewayId>> pauses;
+  pauses.reserve(scenario.events.size());
+  for (const Event& event : scenario.events) pauses.emplace_back(event.time, event.gateway.value());
+  using testing::Pair;
+  EXPECT_THAT(pauses, testing::ElementsAre(Pair(5s, 2), Pair(5s, 5), Pair(7s, 2), Pair(7s, 5)));
+  EXPECT_EQ(scenario.cluster.get_zone_name(5), "zone-2");
+}
+
 TEST_F(ScenarioTest, NamesLineKeyAndRangeOfImpossibleValue) {
   const std::string event = "[[events]]\nat_s = 1\n";
   for (const std::pair<std::string, std::string>& example : std::vector<std::pair<std::string, std::string>>{
@@ -88,6 +103,10 @@ TEST_F(ScenarioTest, NamesLineKeyAndRangeOfImpossibleValue) {
            {event + "action = 'rebind'\ngroup = 'a'\nsilent = true", ":11: events.silent is an unknown key"},
            {event + "action = 'pause_gateway'\ngateway = 0", "events.duration_s is required"},
            {event + "action = 'start_gateway'\ngateway = 0", "must be a killed or drained gateway"},
+           {event + "action = 'kill_gateway'\nzone = 2", "events.zone must be an integer from 0 to 1"},
+           {event + "action = 'kill_gateway'\nzone = 0\ngateway = 0", "events.zone replaces gateway"},
+           {event + "action = 'start_gateway'\nzone = 1", "events.zone names gateways that each must be a killed"},
+           {event + "action = 'rebind'\ngroup = 'a'\nzone = 0", "events.zone is an unknown key"},
            {event + "action = 'stop_service'", "requires cluster.services"},
            {event + "action = 'set_link'\ngroup = 'a'\nsessions_per_link = 2", "sessions_per_link must stay 1"},
        }) {
