@@ -62,12 +62,13 @@ def format_toml(settings):
     return "".join(f"{key} = {json.dumps(value, default=str)}\n" for key, value in settings.items())
 
 
-def create_certificate(directory, name, issuer=None, host="IP:127.0.0.1"):
-    """Returns the paths of a certificate with no common name and of its private key. `issuer` is such a pair."""
+def create_certificate(directory, name, issuer=None, host="IP:127.0.0.1", common_name=None):
+    """Returns the paths of a certificate and of its private key. `issuer` is such a pair."""
     certificate, private_key = directory / f"{name}.crt", directory / f"{name}.key"
     command = f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -addext subjectAltName={host}"
     issuer_options = ("-CA", issuer[0], "-CAkey", issuer[1]) if issuer else ()
-    run_program(*command.split(), *issuer_options, "-subj", f"/O={name}", "-out", certificate, "-keyout", private_key)
+    subject = f"/O={name}/CN={common_name}" if common_name else f"/O={name}"
+    run_program(*command.split(), *issuer_options, "-subj", subject, "-out", certificate, "-keyout", private_key)
     return certificate, private_key
 
 

@@ -206,6 +206,17 @@ def test_certificate_name_may_differ_in_case(fleet, tmp_path):
     assert "IP address mismatch" in run_vuora(*command, "--admin-url", url, check=False).stderr
 
 
+@pytest.mark.parametrize(("host", "is_accepted"), [("DNS:other.test", False), ("IP:127.0.0.1", True)])
+def test_common_name_counts_only_without_an_alternative_dns_name(fleet, tmp_path, host, is_accepted):
+    certificate, private_key = create_certificate(tmp_path, "admin", host=host, common_name="localhost")
+    (gateway,) = fleet.start_gateways(1, admin_certificate_file=certificate, admin_private_key_file=private_key)
+    command = ["status", "--admin-ca-file", certificate, "--admin-token-file", gateway.data_directory / "admin.token"]
+    url = "https://" + gateway.settings["admin_bind"].replace("127.0.0.1", "localhost")
+    result = run_vuora(*command, "--admin-url", url, check=False)
+    assert ("reachable_gateways" in result.stdout) == is_accepted
+    assert ("hostname mismatch" in result.stderr) != is_accepted
+
+
 def test_endless_request_is_closed_and_delays_no_stop(fleet):
     (gateway,) = fleet.start_gateways(1)
     address = tuple(gateway.settings["admin_bind"].split(":"))

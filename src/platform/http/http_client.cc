@@ -63,7 +63,6 @@ void pin_server_certificate(SSL_CTX* context, const std::filesystem::path& path)
 
 void require_host_name(SSL_CTX* context, const std::string& host) {
   X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(context);
-  X509_VERIFY_PARAM_set_hostflags(parameters, X509_CHECK_FLAG_ALWAYS_CHECK_SUBJECT);
   if (X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str()) == 1) return;
   const std::string name = host.ends_with('.') ? host.substr(0, host.size() - 1) : host;
   if (name.empty() || X509_VERIFY_PARAM_set1_host(parameters, name.data(), name.size()) != 1) {
