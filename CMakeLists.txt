@@ -1,9 +1,11 @@
 cmake_minimum_required(VERSION 3.25)
 project(vuora VERSION 0.3.0 DESCRIPTION "Fair, paced remote desktop streaming" LANGUAGES C CXX)
 
-option(VUORA_BUILD_TESTS "Build the unit tests" ON)
+# A project that includes this one, as with FetchContent, gets only libvuora by default.
+string(COMPARE NOTEQUAL "${PROJECT_SOURCE_DIR}" "${CMAKE_SOURCE_DIR}" is_subproject)
+option(VUORA_BUILD_TESTS "Build the unit tests" ${PROJECT_IS_TOP_LEVEL})
 option(VUORA_BUILD_BENCHMARKS "Build the peers and experiments, which need libsrt and liburing" OFF)
-option(VUORA_LIBRARY_ONLY "Build only libvuora, which needs no server or media library" OFF)
+option(VUORA_LIBRARY_ONLY "Build only libvuora, which needs no server or media library" ${is_subproject})
 set(VUORA_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
 include(cmake/compiler.cmake)

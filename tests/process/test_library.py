@@ -54,6 +54,23 @@ def test_installed_example_runs_a_session(build_example, prefix, fleet, tmp_path
     assert "shown: login:\nshown: hello\n" in output
 
 
+def test_fetch_content_provides_the_installed_target_name_and_only_the_library(tmp_path):
+    (tmp_path / "CMakeLists.txt").write_text(f"""
+        cmake_minimum_required(VERSION 3.25)
+        project(integrator C)
+        include(FetchContent)
+        FetchContent_Declare(vuora SOURCE_DIR "{PROJECT_ROOT}")
+        FetchContent_MakeAvailable(vuora)
+        add_executable(echo "{PROJECT_ROOT}/examples/echo.c")
+        target_link_libraries(echo PRIVATE vuora::vuora)
+    """)
+    run_program("cmake", "-G", "Ninja", "-S", tmp_path, "-B", tmp_path / "build")
+    run_program("ninja", "-C", tmp_path / "build", f"{PROJECT_ROOT}/examples/echo.c^")  # The header is found.
+    assert "libvuora.so" in run_program("ninja", "-C", tmp_path / "build", "-t", "query", "echo").stdout
+    targets = run_program("ninja", "-C", tmp_path / "build", "-t", "targets", "all").stdout
+    assert "vuora_core_base" in targets and not re.search("vuora_gateway|unit_tests", targets)
+
+
 def test_library_exports_exactly_the_functions_of_its_header():
     header = (PROJECT_ROOT / "include/vuora/vuora.h").read_text()
     expected_names = set(re.findall(r"^VUORA_API [^(]*?(\w+)\(", header, re.MULTILINE))

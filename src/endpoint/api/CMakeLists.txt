@@ -4,6 +4,7 @@ include(GNUInstallDirs)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(vuora_endpoint_api SHARED ${sources})
+add_library(vuora::vuora ALIAS vuora_endpoint_api)
 target_include_directories(vuora_endpoint_api PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                             $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_compile_definitions(vuora_endpoint_api PRIVATE VUORA_VERSION="${PROJECT_VERSION}")
