@@ -43,6 +43,20 @@ def test_packaged_configuration_and_unit_are_valid(root):
     run_program("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
 
 
+def test_unit_raises_the_journal_rate_limit_with_nonzero_values(root):
+    unit = (root / "usr/lib/systemd/system/vuora-gateway.service").read_text()
+    interval_s = int(re.search(r"^LogRateLimitIntervalSec=(\d+)s$", unit, re.MULTILINE)[1])
+    line_count = int(re.search(r"^LogRateLimitBurst=(\d+)$", unit, re.MULTILINE)[1])
+    assert interval_s > 0 and line_count / interval_s >= 1_000_000
+
+
+def test_bbr_is_loaded_at_boot_and_at_installation(packages, root):
+    path = "usr/lib/modules-load.d/vuora-gateway.conf"
+    assert [line for line in (root / path).read_text().splitlines() if not line.startswith("#")] == ["tcp_bbr"]
+    script = run_program("dpkg-deb", "--info", packages["vuora-gateway"], "postinst").stdout
+    assert f"systemd-modules-load /{path}" in script
+
+
 def test_relative_links_of_the_documents_lead_to_installed_files(packages, root):
     run_program("dpkg-deb", "--extract", packages["vuora-lab"], root)
     links = [(page, link) for page in root.rglob("*.md") for link in re.findall(r"]\(([^#:)]+)[#)]", page.read_text())]
