@@ -2,6 +2,9 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
 
 #include "platform/io/socket_option.h"
 #include "platform/io/tcp_socket.h"
@@ -21,7 +24,15 @@ void TunnelCongestionControl::update_algorithm(int socket, Timestamp now) {
   if (get_socket_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_total_retrans < min_retransmission_count_) return;
   // The kernel initializes an algorithm only if it replaces another. The congestion window is kept.
   select_unpaced_congestion_control(socket);
-  update_time_ = select_congestion_control(socket, "bbr") ? now + kBbrRestartInterval : kNever;
+  if (select_congestion_control(socket, algorithm_)) {
+    update_time_ = now + kBbrRestartInterval;
+    return;
+  }
+  update_time_ = kNever;
+  static std::atomic_flag has_warned;
+  if (has_warned.test_and_set()) return;
+  spdlog::warn("the kernel refuses the congestion control {0}, so lossy tunnels are slow; load the module tcp_{0}",
+               algorithm_);
 }
 
 }  // namespace vuora

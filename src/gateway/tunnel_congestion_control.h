@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "core/base/units.h"
 
 namespace vuora {
@@ -12,14 +14,15 @@ namespace vuora {
 class TunnelCongestionControl {
  public:
   /// The default exceeds the tail loss probes that a host's stall causes on a path that loses nothing.
-  explicit TunnelCongestionControl(std::uint32_t min_retransmission_count = 3)
-      : min_retransmission_count_(min_retransmission_count) {}
+  explicit TunnelCongestionControl(std::uint32_t min_retransmission_count = 3, std::string_view algorithm = "bbr")
+      : min_retransmission_count_(min_retransmission_count), algorithm_(algorithm) {}
 
-  /// Call before each write of datagrams. Changes nothing if the kernel refuses BBR.
+  /// Call before each write of datagrams. If the kernel refuses BBR, the process logs one warning.
   void update_algorithm(int socket, Timestamp now);
 
  private:
   std::uint32_t min_retransmission_count_;
+  std::string_view algorithm_;
   Timestamp update_time_ = Timestamp::min();
 };
 

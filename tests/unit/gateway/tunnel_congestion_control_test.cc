@@ -1,8 +1,10 @@
 #include "gateway/tunnel_congestion_control.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <linux/inet_diag.h>
 #include <netinet/tcp.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
 #include <thread>
 
@@ -32,6 +34,18 @@ TEST(TunnelCongestionControlTest, RestartsBbrBeforeItsMinimumRoundTripExpires) {
   EXPECT_TRUE(has_bandwidth_sample());
   control.update_algorithm(sender.get(), Timestamp{14'500ms});
   EXPECT_FALSE(has_bandwidth_sample());
+}
+
+TEST(TunnelCongestionControlTest, WarnsOnceIfTheKernelLacksTheAlgorithm) {
+  const FileDescriptor socket = open_tcp_listener(resolve_address("127.0.0.1:0"));
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(8);
+  const auto previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", sink));
+  for (int tunnel_index = 0; tunnel_index < 2; ++tunnel_index) {
+    TunnelCongestionControl(0, "absent").update_algorithm(socket.get(), Timestamp{10s});
+  }
+  spdlog::set_default_logger(previous_logger);
+  EXPECT_THAT(sink->last_formatted(), testing::ElementsAre(testing::HasSubstr("load the module tcp_absent")));
 }
 
 }  // namespace
