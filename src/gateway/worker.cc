@@ -295,7 +295,7 @@ Worker::Stream* Worker::find_stream(StreamId stream_id) {
 
 Timestamp Worker::send_bursts(std::span<OutgoingBurst> bursts) {
   udp_batch_.clear();
-  for (const auto& [burst, stream_id, accepted_count] : bursts) {
+  for (const auto& [burst, stream_id, accepted_count, has_send_error] : bursts) {
     if (burst.route.is_tunnelled) continue;
     udp_batch_.push_back({burst.bytes, burst.segment_size, burst.route.address});
     // The client and its NAT accept only the address that it dialled, and the kernel's route may choose another.
@@ -303,7 +303,8 @@ Timestamp Worker::send_bursts(std::span<OutgoingBurst> bursts) {
   }
   udp_sender_.send_batch(udp_socket_.get(), udp_batch_);
   auto udp_result = udp_batch_.begin();
-  for (auto& [burst, stream_id, accepted_count] : bursts) {
+  for (auto& [burst, stream_id, accepted_count, has_send_error] : bursts) {
+    has_send_error = !burst.route.is_tunnelled && udp_result->has_send_error;
     accepted_count = burst.route.is_tunnelled ? find_stream(stream_id)->socket.write_burst(burst, get_monotonic_time())
                                               : (udp_result++)->accepted_count;
   }

@@ -12,7 +12,7 @@ import pytest
 
 from isolated_network import IsolatedNetwork
 from kernel_network import run_ip
-from lab import run_program, wait_until
+from lab import query_ledger, run_program, wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creating a network namespace needs root")
 
@@ -50,6 +50,17 @@ def start_session(network):
     desktop, client = network.start_desktop(), network.start_client()
     client.wait_for_frames()
     return desktop, client
+
+
+def test_probes_over_the_mtu_of_the_device_are_no_full_send_buffer(network):
+    run_ip("link set lo mtu 1460")
+    network.start_gateways(1)
+    start_session(network)
+    (gateway,) = network.fleet.gateways
+    gateway.stop_process()
+    (row,) = query_ledger("--data-directory", gateway.data_directory)
+    assert row["sent_datagrams"] > 0
+    assert row["discarded_send_buffer_full_datagrams"] == 0
 
 
 @pytest.mark.parametrize("is_udp_blocked", [False, True], ids=["udp", "tunnel"])

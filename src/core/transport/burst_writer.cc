@@ -129,13 +129,13 @@ Burst BurstWriter::write_burst(TrafficClass traffic_class, WireBytes max_size, M
           .route = route};
 }
 
-const SentBurst& BurstWriter::commit_burst(std::size_t accepted_count, Timestamp return_time) {
+const SentBurst& BurstWriter::commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time) {
   const Traffic written = written_burst_.get_traffic();
   written_burst_.datagram_count = static_cast<std::uint16_t>(accepted_count);
   written_burst_.return_time = return_time;
   const Traffic accepted = written_burst_.get_traffic();
   if (accepted != written) {
-    sources_.counters.discarded[DiscardCause::send_buffer_full] += written - accepted;
+    if (!has_send_error) sources_.counters.discarded[DiscardCause::send_buffer_full] += written - accepted;
     retry_time_ = return_time + kSendRetryDelay;
   }
   if (accepted_count > 0) {

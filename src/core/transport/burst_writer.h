@@ -49,7 +49,7 @@ class BurstWriter {
   [[nodiscard]] Burst write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output,
                                   Timestamp now);
   /// Returns the accepted part of the written burst.
-  const SentBurst& commit_burst(std::size_t accepted_count, Timestamp return_time);
+  const SentBurst& commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time);
 
  private:
   [[nodiscard]] WireBytes get_in_flight_size() const {

@@ -211,8 +211,8 @@ Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, Mu
   return writer_.write_burst(traffic_class, max_size, output, now);
 }
 
-void PathSender::commit_burst(std::size_t accepted_count, Timestamp return_time) {
-  const SentBurst& burst = writer_.commit_burst(accepted_count, return_time);
+void PathSender::commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time) {
+  const SentBurst& burst = writer_.commit_burst(accepted_count, has_send_error, return_time);
   if (accepted_count > 0) {
     history_.record_burst(burst);
     tail_timer_.record_burst(burst);

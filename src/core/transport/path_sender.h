@@ -71,8 +71,9 @@ class PathSender final : private SentHistory::Listener {
   [[nodiscard]] Burst write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output,
                                   Timestamp now);
   /// Records the first `accepted_count` datagrams as sent, and charges the pacer at `return_time`, when the send call
-  /// returned. The others are discarded as `send_buffer_full`, and their content is sent again after a short delay.
-  void commit_burst(std::size_t accepted_count, Timestamp return_time);
+  /// returned. The others' content is sent again after a short delay. They are discarded as `send_buffer_full`, unless
+  /// `has_send_error` tells of another cause, such as the interface's MTU.
+  void commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time);
 
   [[nodiscard]] Timestamp get_next_timeout() const;
   void handle_timeout(Timestamp now);

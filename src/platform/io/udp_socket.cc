@@ -172,6 +172,7 @@ void UdpSender::send_batch(int socket, std::span<OutgoingSegments> batch) {
   batch_messages_.slots.clear();
   for (OutgoingSegments& segments : batch) {
     segments.accepted_count = 0;
+    segments.has_send_error = false;
     batch_messages_.add_message(segments, segments.bytes);
   }
   batch_messages_.build_headers();
@@ -195,7 +196,8 @@ void UdpSender::retry_segments(int socket, OutgoingSegments& segments, int error
     } else {
       const std::size_t drained_count = drain_error_queue(socket);
       icmp_error_count_ += drained_count;
-      if (drained_count == 0 && ++failed_attempt_count == kMaxSendAttempts) return;
+      segments.has_send_error = drained_count == 0 && ++failed_attempt_count == kMaxSendAttempts;
+      if (segments.has_send_error) return;
     }
     retry_messages_.slots.clear();
     if (uses_gso) {

@@ -94,6 +94,7 @@ struct OutgoingSegments {
   SocketAddress destination;
   std::size_t accepted_count = 0;         // Set by send_batch: the leading datagrams that the kernel accepted.
   const SocketAddress* source = nullptr;  // Optional. Only its IP address is used, if `destination` has that version.
+  bool has_send_error = false;  // Set by send_batch if the others failed for any cause but a full buffer or queue.
 };
 
 /// Sends each datagram at most once, and reports exactly which ones the kernel accepted.

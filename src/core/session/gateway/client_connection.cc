@@ -117,8 +117,8 @@ void ClientConnection::record_bottleneck(std::optional<Bottleneck> bottleneck) {
   }
 }
 
-void ClientConnection::commit_burst(std::size_t accepted_count, Timestamp return_time) {
-  path_.commit_burst(accepted_count, return_time);
+void ClientConnection::commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time) {
+  path_.commit_burst(accepted_count, has_send_error, return_time);
   publish_record();
   if (accepted_count == 0) return;
   echoes_.record_send(return_time);

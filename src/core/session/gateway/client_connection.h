@@ -39,7 +39,7 @@ class ClientConnection final : private PathSender::Observer {
 
   /// Brackets the send call of a burst that the path wrote.
   void write_intent(Traffic traffic) { slot_->write_intent(traffic); }
-  void commit_burst(std::size_t accepted_count, Timestamp return_time);
+  void commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time);
 
   /// Returns the state for the desktop, and remembers its record as a checkpoint to be acknowledged.
   [[nodiscard]] AttachedClient create_checkpoint(Timestamp now);

@@ -14,6 +14,7 @@ struct OutgoingBurst {
   Burst burst;
   StreamId stream_id = 0;          // The client's stream, which carries the burst if its route is tunnelled.
   std::size_t accepted_count = 0;  // Set by send_bursts: the leading datagrams that the kernel accepted.
+  bool has_send_error = false;     // Set by send_bursts if the others failed for any cause but a full buffer.
 };
 
 /// The outputs of a GatewayShard. A worker thread implements them with sockets, and the simulator in memory.

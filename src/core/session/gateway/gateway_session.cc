@@ -193,8 +193,8 @@ void GatewaySession::run_periodic_checks(Timestamp now) {
   control_.request_move_if_needed(now);
 }
 
-void GatewaySession::commit_burst(std::size_t accepted_count, Timestamp return_time) {
-  peers_.get_connection()->commit_burst(accepted_count, return_time);
+void GatewaySession::commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time) {
+  peers_.get_connection()->commit_burst(accepted_count, has_send_error, return_time);
 }
 
 SessionStatus GatewaySession::get_status() const {

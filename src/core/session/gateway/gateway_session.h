@@ -23,7 +23,7 @@ class GatewaySession {
   [[nodiscard]] OutgoingBurst write_burst(bool is_urgent, MutableByteView output, Timestamp now) {
     return sender_.write_burst(get_flow(), is_urgent, output, now);
   }
-  void commit_burst(std::size_t accepted_count, Timestamp return_time);
+  void commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time);
   /// Returns the bulk traffic that was pending at the last advance_session.
   [[nodiscard]] WireBytes get_backlog() const { return sender_.get_backlog(); }
 

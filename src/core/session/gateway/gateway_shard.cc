@@ -204,7 +204,7 @@ Timestamp GatewayShard::send_batch(Timestamp now) {
   if (batch_.empty()) return now;
   const Timestamp return_time = context_.io.send_bursts(batch_);
   for (std::size_t index = 0; index < batch_.size(); ++index) {
-    batch_sessions_[index]->commit_burst(batch_[index].accepted_count, return_time);
+    batch_sessions_[index]->commit_burst(batch_[index].accepted_count, batch_[index].has_send_error, return_time);
   }
   return return_time;
 }

@@ -86,7 +86,7 @@ TEST_F(InvalidInputTest, KeepsStatusInRangeUnderRandomFeedback) {
           kMaxCapacity, path.now);
     }
     const Burst burst = path.sender.write_burst(TrafficClass::bulk, WireBytes{30'000}, output, path.now);
-    if (!burst.bytes.empty()) path.sender.commit_burst(burst.traffic.datagram_count, path.now);
+    if (!burst.bytes.empty()) path.sender.commit_burst(burst.traffic.datagram_count, false, path.now);
     if (draw_below(4) != 0) continue;
 
     Feedback feedback{.counters = {path.counters.sent, path.counters.sent},

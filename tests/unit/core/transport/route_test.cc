@@ -68,6 +68,7 @@ TEST(RouteTest, LeavesMtuBlackHoleAndReturns) {
   path.conditions.max_datagram_size = 1'252;
   path.stream_frames(20'000, 700ms);
   EXPECT_TRUE(can_deliver_frame(path));
+  EXPECT_EQ(path.counters.discarded[DiscardCause::send_buffer_full].datagram_count, 0);
   path.advance_time(1s);
   EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, 1'252);
 
@@ -99,7 +100,6 @@ TEST(RouteTest, FitsMtuOfGatewayInterface) {
   path.connect_path();
   EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, 1'392);
   EXPECT_TRUE(path.sender.get_status().is_measured);
-  EXPECT_LE(path.counters.discarded[DiscardCause::send_buffer_full].datagram_count, 4);
 
   // As when the size was carried from a gateway with a larger MTU.
   path.conditions.max_accepted_size = 1'252;

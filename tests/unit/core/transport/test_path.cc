@@ -96,8 +96,9 @@ void TestPath::send_burst(TrafficClass traffic_class) {
   std::size_t count = burst.traffic.datagram_count;
   if (count == 0) return;
   if (conditions.get_accepted_count) count = conditions.get_accepted_count(count);
-  if (burst.segment_size > conditions.max_accepted_size) count = 0;
-  sender.commit_burst(count, now);
+  const bool is_oversized = burst.segment_size > conditions.max_accepted_size;
+  if (is_oversized) count = 0;
+  sender.commit_burst(count, is_oversized, now);
   for (std::size_t index = 0; index < count; ++index) {
     const ByteView bytes = burst.bytes.subspan(index * burst.segment_size, burst.segment_size);
     sent_datagrams.push_back({now, {bytes.begin(), bytes.end()}, burst.route});

@@ -108,6 +108,7 @@ TEST_F(UdpSocketTest, QueueDropOnOneRouteDoesNotAffectOthers) {
     return messages->msg_hdr.msg_iov->iov_base == bytes_.data() ? -1 : ::sendmmsg(socket, messages, 1, flags);
   });
   EXPECT_THAT(send_batch(std::move(sender)), ElementsAre(0, 3, 3));
+  EXPECT_FALSE(batch_[0].has_send_error);
 }
 
 TEST_F(UdpSocketTest, SendsWithSameAddressAndDscpWhileSharedBufferIsFull) {
@@ -148,6 +149,8 @@ TEST_F(UdpSocketTest, SkipsDestinationThatKeepsFailing) {
   batch_[1].destination.port = 0;
   EXPECT_THAT(send_batch(UdpSender()), ElementsAre(3, 0, 3));
   EXPECT_THAT(receive_numbers(), ElementsAre(0, 1, 2, 6, 7, 8));
+  EXPECT_FALSE(batch_[0].has_send_error);
+  EXPECT_TRUE(batch_[1].has_send_error);
 }
 
 }  // namespace

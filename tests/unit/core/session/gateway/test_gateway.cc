@@ -199,7 +199,7 @@ TestGateway::Connection& TestGateway::get_open_connection(StreamId stream_id) {
 }
 
 Timestamp TestGateway::send_bursts(std::span<OutgoingBurst> bursts) {
-  for (auto& [burst, stream_id, accepted_count] : bursts) {
+  for (auto& [burst, stream_id, accepted_count, has_send_error] : bursts) {
     AeadCipher& cipher = get_open_connection(stream_id).downconnection_cipher;
     for (ByteView rest = burst.bytes; !rest.empty(); ++accepted_count) {
       const ByteView datagram = rest.first(std::min<std::size_t>(rest.size(), burst.segment_size));
