@@ -180,6 +180,16 @@ TEST_F(VideoFlowTest, ShedFramesAreNoLoadForBalancing) {
   EXPECT_NEAR(gateway_.get_core().get_load().offered_rate.to_mbps(), 2, 0.1);
 }
 
+TEST_F(VideoFlowTest, StatusAndLedgerNameTheTokenLimitAndTheUplinkShare) {
+  add_session({.frame_size = 20'000, .obeys_target = false}, WireRate::from_mbps(2));
+  add_session({.frame_size = 80'000, .obeys_target = false});
+  run_for(8s);
+  EXPECT_EQ(get_status(0).bottleneck, Bottleneck::token_limit);
+  EXPECT_GE(get_status(0).gateway_record.bottleneck_seconds[Bottleneck::token_limit], 5);
+  EXPECT_EQ(get_status(1).bottleneck, Bottleneck::uplink_share);
+  EXPECT_GE(get_status(1).gateway_record.bottleneck_seconds[Bottleneck::uplink_share], 5);
+}
+
 TEST_F(VideoFlowTest, FirstTargetIsUnderTokenLimit) {
   const TestSession& session = add_session({}, WireRate::from_mbps(0.5));
   run_for(500ms);
