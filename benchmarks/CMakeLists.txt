@@ -11,6 +11,9 @@ target_include_directories(bad_peer_latency PRIVATE ../tests/unit)
 target_link_libraries(bad_peer_latency PRIVATE vuora_gateway vuora_endpoint_api)
 
 if(VUORA_BUILD_BENCHMARKS)
+  add_executable(frame_cost frame_cost.cc)
+  target_link_libraries(frame_cost PRIVATE vuora_lab_simulator)
+
   add_library(benchmark_support INTERFACE)
   target_include_directories(benchmark_support INTERFACE .)
   target_link_libraries(benchmark_support INTERFACE vuora_lab_workload vuora_lab_check vuora_gateway)
@@ -23,5 +26,5 @@ if(VUORA_BUILD_BENCHMARKS)
 
   add_custom_target(benchmark_programs)
   add_dependencies(benchmark_programs vuora vuora-lab vuora_endpoint_api peer_benchmark
-                   bad_peer_latency ledger_cost ledger_history security_cost)
+                   bad_peer_latency frame_cost ledger_cost ledger_history security_cost)
 endif()

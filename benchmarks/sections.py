@@ -127,6 +127,7 @@ COMMAND_SECTIONS = {
     "webrtc": "scripts/setup --no-build webrtc && benchmarks/webrtc/compare_webrtc.py --run-count $RUN_COUNT",
     "membership": "scripts/setup --no-build test && benchmarks/membership.py --repeat-count $RUN_COUNT",
     "commands": "scripts/setup --no-build test && benchmarks/command_times.py --run-count $RUN_COUNT",
+    "frame_cost": "benchmarks/frame_cost.py && benchmarks/frame_cost.py --trace call_center",
     "security_cost": "for run in $(seq $RUN_COUNT); do build/benchmarks/security_cost; done",
     "ledger_cost": 'for run in $(seq $RUN_COUNT); do build/benchmarks/ledger_cost "$DIRECTORY/$run" 1000 10; done',
 }
