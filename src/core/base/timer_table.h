@@ -2,14 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 #include <vector>
 
 #include "core/base/time.h"
 
 namespace vuora {
 
-/// One timer for each small integer id. Unlike a heap, it changes a timer without unpredictable branches, and within a
-/// few cache lines; see journal/per-message-cost.md.
+/// One timer for each small integer id. Unlike a heap, it changes a timer within a few cache lines; see
+/// journal/per-message-cost.md.
 class TimerTable {
  public:
   /// A `time` of kNever cancels the timer.
@@ -20,8 +21,9 @@ class TimerTable {
       block_times_.push_back(kNever);
     }
     auto& times = blocks_[block_index].times;
-    times[id % kBlockSize] = time;
-    block_times_[block_index] = find_minimum(times);
+    const Timestamp previous_time = std::exchange(times[id % kBlockSize], time);
+    Timestamp& block_time = block_times_[block_index];
+    block_time = previous_time == block_time && time > block_time ? find_minimum(times) : std::min(block_time, time);
   }
 
   [[nodiscard]] Timestamp find_earliest_time() const { return find_minimum(block_times_); }

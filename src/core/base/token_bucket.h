@@ -19,10 +19,10 @@ class TokenBucket {
   /// Returns the balance at `now`, which is negative after an overdraft.
   [[nodiscard]] WireBytes get_balance(Timestamp now) const { return rate_ * std::min(now - empty_time_, depth_); }
 
+  /// Returns when the balance reaches zero.
+  [[nodiscard]] Timestamp get_ready_time() const { return empty_time_; }
   /// Returns when the balance reaches `size`, or when the bucket is full if it cannot hold `size`.
-  [[nodiscard]] Timestamp get_ready_time(WireBytes size = {}) const {
-    return empty_time_ + std::min(size / rate_, depth_);
-  }
+  [[nodiscard]] Timestamp get_ready_time(WireBytes size) const { return empty_time_ + std::min(size / rate_, depth_); }
 
   /// Rounds the transmission time up, which keeps the sender at or below the rate.
   void charge_bytes(WireBytes size, Timestamp now) {

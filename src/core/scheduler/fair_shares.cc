@@ -41,26 +41,9 @@ void FairShares::add_backlogged_weight(std::int64_t weight) {
   VUORA_CHECK_INVARIANT(total_weight >= 0);
 }
 
-WireRate FairShares::get_fair_share(std::uint32_t weight) const {
-  return std::min(share_per_weight_.load(std::memory_order_relaxed) * weight, get_pacing_rate());
-}
-
 WireRate FairShares::get_sustainable_share(std::uint32_t weight) const {
   return std::min(get_fair_share(1) + (used_share_per_weight_.load(std::memory_order_relaxed) * (weight - 1)),
                   get_pacing_rate());
-}
-
-WireRate FairShares::get_storm_share(std::uint32_t weight) const {
-  return std::min(storm_share_per_weight_.load(std::memory_order_relaxed) * weight, get_fair_share(weight));
-}
-
-WireRate FairShares::get_service_rate(std::uint32_t weight) const {
-  return std::min(get_fair_share(weight), get_pacing_rate() * get_backlogged_fraction(weight));
-}
-
-double FairShares::get_backlogged_fraction(std::uint32_t weight) const {
-  const auto total_weight = static_cast<double>(backlogged_weight_.load(std::memory_order_relaxed));
-  return weight / std::max<double>({total_weight, static_cast<double>(weight), 1});
 }
 
 }  // namespace vuora

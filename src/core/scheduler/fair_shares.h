@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "core/scheduler/max_min.h"
@@ -18,18 +19,27 @@ class FairShares {
 
   [[nodiscard]] WireRate get_pacing_rate() const { return pacing_rate_.load(std::memory_order_relaxed); }
   /// Returns the long-run share of a flow that would take all that it can get.
-  [[nodiscard]] WireRate get_fair_share(std::uint32_t weight) const;
+  [[nodiscard]] WireRate get_fair_share(std::uint32_t weight) const {
+    return std::min(share_per_weight_.load(std::memory_order_relaxed) * weight, get_pacing_rate());
+  }
   /// The same, except that `weight` does not multiply the spare rate.
   [[nodiscard]] WireRate get_sustainable_share(std::uint32_t weight) const;
   /// Returns the lowest weight of any flow, or 1 if there is none.
   [[nodiscard]] std::uint32_t get_min_weight() const { return min_weight_.load(std::memory_order_relaxed); }
   /// Returns the share that a storm would leave. Service ahead of the share is sized by it, because a storm starts
   /// faster than any mean shows.
-  [[nodiscard]] WireRate get_storm_share(std::uint32_t weight) const;
+  [[nodiscard]] WireRate get_storm_share(std::uint32_t weight) const {
+    return std::min(storm_share_per_weight_.load(std::memory_order_relaxed) * weight, get_fair_share(weight));
+  }
   /// Returns the rate at which a backlog drains now. It reacts at once when many flows get a large frame together.
-  [[nodiscard]] WireRate get_service_rate(std::uint32_t weight) const;
+  [[nodiscard]] WireRate get_service_rate(std::uint32_t weight) const {
+    return std::min(get_fair_share(weight), get_pacing_rate() * get_backlogged_fraction(weight));
+  }
   /// Returns the fraction of the backlogged flows' total weight that `weight` is.
-  [[nodiscard]] double get_backlogged_fraction(std::uint32_t weight) const;
+  [[nodiscard]] double get_backlogged_fraction(std::uint32_t weight) const {
+    const std::int64_t total_weight = backlogged_weight_.load(std::memory_order_relaxed);
+    return total_weight > weight ? weight / static_cast<double>(total_weight) : std::min(weight, 1U);
+  }
   /// Returns how many bytes of a debt each flow under its share may recover ahead of the overloaded flows.
   [[nodiscard]] WireBytes get_catch_up_size() const { return catch_up_size_.load(std::memory_order_relaxed); }
 

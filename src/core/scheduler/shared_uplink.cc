@@ -140,8 +140,8 @@ WireBytes SharedUplink::get_turn_size(std::uint32_t weight) const {
 }
 
 Duration SharedUplink::get_debt_delay(WireRate offered_rate) const {
-  if (is_batching()) return 0ns;  // The debt stems from a lack of CPU time.
   const Duration debt = recent_debt_.load(std::memory_order_relaxed);
+  if (debt == 0ns || is_batching()) return 0ns;  // While batching, the debt stems from a lack of CPU time.
   const WireBytes catch_up_size = shares_.get_catch_up_size();
   return offered_rate * debt > catch_up_size ? debt - catch_up_size / offered_rate : 0ns;
 }

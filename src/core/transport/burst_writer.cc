@@ -43,13 +43,9 @@ Timestamp BurstWriter::get_budget_time(const SentBurst& burst) const {
 }
 
 PathDemand BurstWriter::get_demand(WireBytes max_burst_size) const {
-  const bool is_validated = sources_.status.is_validated;
-  const Timestamp due_time =
-      std::min(sources_.validator.get_challenge_time(), is_validated ? sources_.queue.get_urgent_time() : kNever);
-  PathDemand demand{.urgent_time = std::max({due_time, pacer_.get_urgent_time(), retry_time_}),
-                    .bulk_size = sources_.frames.get_pending_size()};
+  PathDemand demand{.urgent_time = get_urgent_time(), .bulk_size = sources_.frames.get_pending_size()};
   std::optional<SentBurst> burst = sources_.queue.plan_bulk_burst();
-  if (!is_validated || !burst) return demand;
+  if (!sources_.status.is_validated || !burst) return demand;
 
   // Other bursts count only when no frame waits, so that they do not make a small frame look large to the scheduler.
   burst->ip_version = sources_.status.route.address.ip_version;

@@ -45,6 +45,11 @@ class BurstWriter {
   void record_frame_start(const Frame& frame, Timestamp now);
   [[nodiscard]] PathPacer& get_pacer() { return pacer_; }
 
+  [[nodiscard]] Timestamp get_urgent_time() const {
+    const Timestamp due_time = std::min(sources_.validator.get_challenge_time(),
+                                        sources_.status.is_validated ? sources_.queue.get_urgent_time() : kNever);
+    return due_time == kNever ? kNever : std::max({due_time, pacer_.get_urgent_time(), retry_time_});
+  }
   [[nodiscard]] PathDemand get_demand(WireBytes max_burst_size) const;
   [[nodiscard]] Burst write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output,
                                   Timestamp now);

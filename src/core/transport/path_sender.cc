@@ -278,10 +278,6 @@ Traffic PathSender::compute_message_traffic(std::size_t size) const {
 
 // Timers.
 
-Timestamp PathSender::get_next_timeout() const {
-  return std::min(frames_.get_earliest_deadline(), tail_timer_.get_expiry_time());
-}
-
 bool PathSender::is_stalled(Timestamp now) const {
   const SentBurst* const oldest = history_.find_oldest_eliciting_burst();
   if (oldest == nullptr || now - oldest->return_time <= status_.smoothed_round_trip + kStalledFeedbackDelay)

@@ -63,6 +63,15 @@ class PathSender final : private SentHistory::Listener {
   /// Returns the expected wire size of a frame body of `size` bytes, with repair. `size` must be positive.
   [[nodiscard]] WireBytes estimate_frame_size(std::size_t size) const;
 
+  /// Returns false if the demand has only an `urgent_time`, which get_urgent_time returns at less cost.
+  [[nodiscard]] bool has_bulk_traffic() const { return queue_.has_bulk_traffic(); }
+  [[nodiscard]] Timestamp get_urgent_time() const { return writer_.get_urgent_time(); }
+  /// Returns the demand's `bulk_size`, or 0 if that is background traffic.
+  [[nodiscard]] WireBytes get_foreground_size() const {
+    if (frames_.get_pending_size() > WireBytes{} || !has_bulk_traffic()) return frames_.get_pending_size();
+    const PathDemand demand = get_demand({});
+    return demand.is_background ? WireBytes{} : demand.bulk_size;
+  }
   /// `max_burst_size` is the most that the scheduler grants in one turn.
   [[nodiscard]] PathDemand get_demand(WireBytes max_burst_size) const { return writer_.get_demand(max_burst_size); }
 
@@ -75,7 +84,9 @@ class PathSender final : private SentHistory::Listener {
   /// `has_send_error` tells of another cause, such as the interface's MTU.
   void commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time);
 
-  [[nodiscard]] Timestamp get_next_timeout() const;
+  [[nodiscard]] Timestamp get_next_timeout() const {
+    return std::min(frames_.get_earliest_deadline(), tail_timer_.get_expiry_time());
+  }
   void handle_timeout(Timestamp now);
 
   [[nodiscard]] const PathStatus& get_status() const { return status_; }

@@ -26,6 +26,11 @@ class SendQueue {
   [[nodiscard]] Timestamp get_urgent_time() const { return messages_.is_empty() ? ping_time_ : Timestamp::min(); }
   /// One of them must be due.
   [[nodiscard]] SentBurst plan_urgent_burst() const;
+  /// Returns whether plan_bulk_burst has a burst.
+  [[nodiscard]] bool has_bulk_traffic() const {
+    return frames_.get_pending_size() > WireBytes{} || mtu_.has_pending_probe() || pending_probe_size_ > WireBytes{} ||
+           !bulk_messages_.is_empty();
+  }
   /// Returns an MTU probe, or else repairs, fragments, a capacity probe or bulk messages, in that order.
   [[nodiscard]] std::optional<SentBurst> plan_bulk_burst() const;
   /// Returns the payloads of a planned burst without fragments, or one payload that all its datagrams share.

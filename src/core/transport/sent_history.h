@@ -90,7 +90,8 @@ class SentHistory {
   [[nodiscard]] std::span<const SentBurst> get_unreported_bursts() const { return bursts_; }
   /// Returns the oldest unreported burst that elicits feedback, or null.
   [[nodiscard]] const SentBurst* find_oldest_eliciting_burst() const {
-    const auto oldest = std::ranges::find_if(bursts_, &SentBurst::elicits_feedback);
+    // GCC does not inline a pointer to a member function.
+    const auto oldest = std::ranges::find_if(bursts_, [](const SentBurst& burst) { return burst.elicits_feedback(); });
     return oldest != bursts_.end() ? &*oldest : nullptr;
   }
 

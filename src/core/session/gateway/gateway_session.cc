@@ -177,11 +177,11 @@ SessionSchedule GatewaySession::advance_session(Timestamp now) {
       peers_.get_client()->stream.send_checkpoint(connection->get_gateway_record());
     }
   }
-  if (VideoFlow* const flow = get_flow()) flow->advance_flow(now);
+  const Timestamp flow_time = get_flow() != nullptr ? get_flow()->advance_flow(now) : kNever;
   control_.poll_update(now);
   SessionSchedule schedule = sender_.compute_schedule(get_flow(), now);
-  schedule.wake_time =
-      std::min({schedule.wake_time, periodic_check_time_, peers_.get_maintenance_time(), control_.get_update_time()});
+  schedule.wake_time = std::min(
+      {schedule.wake_time, flow_time, periodic_check_time_, peers_.get_maintenance_time(), control_.get_update_time()});
   return schedule;
 }
 

@@ -28,7 +28,9 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
   backlog_ = {};
   if (connection == nullptr) return schedule;
 
-  const PathDemand demand = connection->get_path().get_demand(get_turn_size(flow));
+  const PathSender& path = connection->get_path();
+  const PathDemand demand = path.has_bulk_traffic() ? path.get_demand(get_turn_size(flow))
+                                                    : PathDemand{.urgent_time = path.get_urgent_time()};
   wake_at(connection->get_next_timeout());
   const bool is_window_open = connection->get_replication_window().is_open(now);
   const Timestamp urgent_time = is_window_open ? std::max(demand.urgent_time, urgent_limit_.get_ready_time()) : kNever;
@@ -36,19 +38,20 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
   if (!schedule.flow.has_urgent_traffic) wake_at(urgent_time);
   if (flow == nullptr) return schedule;
 
-  wake_at(flow->get_next_timeout());
   schedule.flow.weight = peers_.get_desktop()->stream.get_weight();
   token_limit_.set_rate(peers_.get_max_rate());
   flow->set_max_rate(token_limit_.get_rate());
-  const Timestamp send_time = std::max({demand.bulk_time, flow->get_release_time(), token_limit_.get_ready_time()});
   if (demand.bulk_time == kNever && demand.bulk_size.count == 0) {
     schedule.flow.activity = flow->is_waiting_for_desktop() ? FlowActivity::starved : FlowActivity::idle;
-  } else if (!connection->may_send_frames(now) || !is_window_open) {
+    return schedule;
+  }
+  const Timestamp send_time = std::max({demand.bulk_time, flow->get_release_time(), token_limit_.get_ready_time()});
+  if (!connection->may_send_frames(now) || !is_window_open) {
     schedule.flow.activity = FlowActivity::blocked;  // Until a message from one of the ends arrives.
   } else if (send_time > now) {
     schedule.flow.activity = FlowActivity::blocked;
     wake_at(send_time);
-  } else if (connection->get_path().get_status().route.is_tunnelled &&
+  } else if (path.get_status().route.is_tunnelled &&
              !context_.io.is_stream_writable(peers_.get_client()->stream.get_id())) {
     schedule.flow.activity = FlowActivity::blocked;
     wake_at(now + kTunnelPollInterval);

@@ -165,7 +165,7 @@ void VideoFlow::handle_client_status(Timestamp now) {
   }
 }
 
-void VideoFlow::advance_flow(Timestamp now) {
+Timestamp VideoFlow::advance_flow(Timestamp now) {
   PathSender& path = connection_.get_path();
   is_path_stalled_ = path.is_stalled(now);
   if (keyframe_monitor_.poll_oversized_keyframe(path, now)) {
@@ -177,27 +177,31 @@ void VideoFlow::advance_flow(Timestamp now) {
     }
   }
   if (now >= queue_.get_started_deadline()) discard_requested_frame(LossReason::deadline_expired, now);
-  queue_.expire_frames(now);
-  report_losses(now);
+  if (now >= queue_.get_next_deadline()) queue_.expire_frames(now);
+  if (!unreported_losses_.empty()) report_losses(now);
   if ((requested_frame_ || !queue_.is_empty()) && path.can_start_frame()) {
     start_next_frame(now);
-    report_losses(now);
+    if (!unreported_losses_.empty()) report_losses(now);
   }
-  const ServiceForecast forecast = get_forecast(now);
-  const WireBytes backlog = forecast.started_size + queue_.get_size();
-  const Duration queue_delay = backlog / forecast.rate;
+  const WireBytes backlog = get_started_size() + queue_.get_size();
+  const Duration queue_delay = backlog.count > 0 ? backlog / std::min(get_frame_service_rate(), get_rate_limit()) : 0ns;
+  const Timestamp grant_time = get_grant_time();
+  // The flow's own weight must not yet count in the forecast.
+  const auto forecast = now >= grant_time ? std::optional(get_forecast(now)) : std::nullopt;
   if (queue_delay > kLimitingQueueDelay) bottleneck_signals_.is_rate_limited = true;
   if (backlog.count > 0 && now - current_enqueue_time_ > kLimitingQueueDelay) link_limit_duration_ = kLinkLimitDuration;
   set_backlogged_weight(backlog >= kMinCountedBacklog && !is_path_stalled_ ? desktop_.get_weight() : 0);
   // A lower target would not shorten a deliberate delay.
   const Duration deliberate_delay = batching_.get_batch_queue_delay(now) + get_debt_delay();
   encoder_.update_rate_target(desktop_.get_weight(), std::min(max_rate_, share_limit_), queue_delay - deliberate_delay);
-  if (now >= get_grant_time()) {
+  if (forecast) {
     start_delay_.record_grant();
-    if (const auto grant = encoder_.poll_grant(queue_, forecast, get_send_budget())) desktop_.send_message(*grant);
+    if (const auto grant = encoder_.poll_grant(queue_, *forecast, get_send_budget())) desktop_.send_message(*grant);
   }
   if (now >= notices_.get_send_time()) notices_.send_notices(now);
   if (now >= cursor_.get_send_time()) cursor_.send_cursor(now);
+  return std::min({queue_.get_next_deadline(), requested_frame_ ? requested_frame_->send_deadline : kNever,
+                   notices_.get_send_time(), cursor_.get_send_time(), forecast ? get_grant_time() : grant_time});
 }
 
 void VideoFlow::start_next_frame(Timestamp now) {
@@ -230,11 +234,6 @@ void VideoFlow::start_frame(Frame frame, Timestamp now) {
 
 void VideoFlow::discard_requested_frame(LossReason reason, Timestamp now) {
   if (requested_frame_) handle_frame_discarded(std::exchange(requested_frame_, {}).value(), reason, now);
-}
-
-Timestamp VideoFlow::get_next_timeout() const {
-  return std::min({queue_.get_next_deadline(), requested_frame_ ? requested_frame_->send_deadline : kNever,
-                   notices_.get_send_time(), cursor_.get_send_time(), get_grant_time()});
 }
 
 std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp now) {
@@ -338,8 +337,7 @@ Timestamp VideoFlow::get_grant_time() const {
 
 WireBytes VideoFlow::get_started_size() const {
   const PathSender& path = connection_.get_path();
-  const PathDemand demand = path.get_demand(context_.core.get_uplink().get_max_turn_size());
-  return (demand.is_background ? WireBytes{} : demand.bulk_size) +
+  return path.get_foreground_size() +
          (requested_frame_ ? path.estimate_frame_size(requested_frame_->get_body_size()) : WireBytes{});
 }
 

@@ -28,9 +28,9 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   /// Acts on the connection's newest ClientStatus.
   void handle_client_status(Timestamp now);
 
-  /// Expires frames, starts the next one, and sends the grants, notices and cursor that are due.
-  void advance_flow(Timestamp now);
-  [[nodiscard]] Timestamp get_next_timeout() const;
+  /// Expires frames, starts the next one, and sends the grants, notices and cursor that are due. Returns when to call
+  /// it again. It runs about three times for each frame, so a flow without a backlog must find little to do in it.
+  [[nodiscard]] Timestamp advance_flow(Timestamp now);
   /// Tells the desktop of the discards so far. They wait for its next message, with which they share a system call.
   void send_desktop_notices();
   /// Discards every frame, and returns the notices that the client has not acknowledged.
