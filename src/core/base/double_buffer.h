@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <cstring>
 
+#include "core/base/prefetch.h"
+
 namespace vuora {
 
 /// A value in shared memory with one writer. A reader in any process gets the last complete write, also if the writer
@@ -25,6 +27,7 @@ class DoubleBuffer {
   void write_value(const Value& value) {
     const std::uint64_t sequence = get_sequence(std::memory_order_relaxed) + 1;
     const auto* source = reinterpret_cast<const std::uint8_t*>(&value);
+#pragma GCC unroll 64
     for (std::atomic<std::uint64_t>& target : buffers_[sequence % 2]) {
       std::uint64_t word = 0;
       std::memcpy(&word, source, sizeof(word));
@@ -33,6 +36,11 @@ class DoubleBuffer {
       target.store(word, std::memory_order_release);
     }
     control_.store(sequence << kTagBitCount, std::memory_order_release);
+  }
+
+  /// Starts loading the buffer that the next write fills.
+  void prefetch_next_buffer() const {
+    prefetch_bytes(&buffers_[(get_sequence(std::memory_order_relaxed) + 1) % 2], sizeof(Value));
   }
 
   void write_tag(std::uint64_t tag) {

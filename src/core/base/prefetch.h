@@ -1,14 +1,16 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
+#include <array>
 #include <cstddef>
+#include <cstdint>
 
 namespace vuora {
 
+inline constexpr std::size_t kCacheLineSize = 64;
+
 /// Starts loading `size` bytes into the cache. The memory need not be valid.
 inline void prefetch_bytes(const void* address, std::size_t size) {
-  constexpr std::size_t kCacheLineSize = 64;
   if (address == nullptr) return;
   const auto* const bytes = static_cast<const char*>(address);
   for (std::size_t offset = 0; offset < size; offset += kCacheLineSize) __builtin_prefetch(bytes + offset);
@@ -23,7 +25,10 @@ inline void prefetch_bytes(const void* address, std::size_t size) {
 class PrefetchList {
  public:
   void add_range(const void* address, std::size_t size) {
-    if (ranges_.size() < ranges_.capacity()) ranges_.push_back({address, std::min(size, kMaxRangeSize)});
+    if (address == nullptr || size == 0 || range_count_ == ranges_.size()) return;
+    const auto start = reinterpret_cast<std::uintptr_t>(address);
+    const std::size_t offset = start % kCacheLineSize;
+    ranges_[range_count_++] = start - offset + std::min((offset + size - 1) / kCacheLineSize, kCacheLineSize - 1);
   }
 
   template <typename Object>
@@ -31,19 +36,33 @@ class PrefetchList {
     add_range(&object, sizeof(Object));
   }
 
+  /// Adds the bytes of `object` that precede its member `end`.
+  template <typename Object, typename Member>
+  void add_prefix(const Object& object, const Member& end) {
+    add_range(&object, reinterpret_cast<std::uintptr_t>(&end) - reinterpret_cast<std::uintptr_t>(&object));
+  }
+
   void prefetch_ranges() const {
-    for (const Range& range : ranges_) prefetch_bytes(range.address, range.size);
+    for (std::size_t index = 0; index < range_count_; ++index) {
+      const std::uintptr_t start = ranges_[index];
+      const std::uintptr_t last = start + (start % kCacheLineSize * kCacheLineSize);
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      for (auto line = start; line <= last; line += kCacheLineSize) __builtin_prefetch(reinterpret_cast<void*>(line));
+    }
+    asm volatile("");
   }
 
  private:
-  static constexpr std::size_t kMaxRangeSize = 3'072;
+  std::size_t range_count_ = 0;
+  /// The address of a range's first cache line, plus the number of its further lines.
+  std::array<std::uintptr_t, 11> ranges_{};
+};
 
-  struct Range {
-    const void* address;
-    std::size_t size;
-  };
-
-  boost::container::static_vector<Range, 20> ranges_;
+/// The memory of one session, by the events that touch it.
+struct SessionMemory {
+  PrefetchList visit;     // Every event.
+  PrefetchList send;      // Queueing and sending a frame or a message.
+  PrefetchList feedback;  // A datagram from the client.
 };
 
 }  // namespace vuora

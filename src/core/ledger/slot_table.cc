@@ -34,13 +34,15 @@ void SharedSlot::write_account(std::string_view account) {
 void SharedSlot::open_slot(const ConnectionIdentity& identity, std::string_view account) {
   write_account(account);
   gateway_record_.write_value({.identity = identity});
-  client_record_.write_value(std::nullopt);
+  static constexpr std::optional<ClientRecord> kNoRecord;  // Unlike a temporary, it has no indeterminate bytes.
+  client_record_.write_value(kNoRecord);
   ++generation_;
 }
 
 void SharedSlot::release_slot() { ++generation_; }
 
 void SharedSlot::write_intent(Traffic traffic) {
+  gateway_record_.prefetch_next_buffer();  // It loads during the send call.
   gateway_record_.write_tag(
       static_cast<std::uint64_t>((traffic.datagram_count * kIntentByteLimit) + traffic.wire_bytes.count));
 }

@@ -14,7 +14,7 @@ class SharedSlot {
 
   void write_account(std::string_view account);
   void write_intent(Traffic traffic);
-  void list_hot_memory(PrefetchList& list) const { list.add_object(gateway_record_); }
+  void list_hot_memory(PrefetchList& list) const { list.add_range(&gateway_record_, sizeof(std::uint64_t)); }
   void write_gateway_record(const GatewayRecord& record) { gateway_record_.write_value(record); }
   void write_client_record(const ClientRecord& record) { client_record_.write_value(record); }
 

@@ -51,15 +51,14 @@ void PathSender::activate_path(const PathEstimate& carried, Timestamp now) {
   frames_.reset_peak_pacing_rate(now);
 }
 
-void PathSender::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
-  constexpr std::size_t kTypicalBurstCount = 8;
-  constexpr std::size_t kControllerSize = 1'024;
-  queue_.list_hot_memory(list);
-  codec_.list_hot_memory(list, feedback_list);
-  frames_.list_hot_memory(feedback_list);
-  const SentBurst* const bursts = history_.get_unreported_bursts().data();
-  if (bursts != nullptr) list.add_range(bursts, kTypicalBurstCount * sizeof(SentBurst));
-  feedback_list.add_range(controller_.get(), kControllerSize);
+void PathSender::list_hot_memory(SessionMemory& memory) const {
+  constexpr std::size_t kTypicalBurstCount = 6;
+  constexpr std::size_t kControllerSize = 2'400;
+  queue_.list_hot_memory(memory.send);
+  codec_.list_hot_memory(memory.send, memory.feedback);
+  frames_.list_hot_memory(memory.feedback);
+  memory.visit.add_range(history_.get_unreported_bursts().data(), kTypicalBurstCount * sizeof(SentBurst));
+  memory.feedback.add_range(controller_.get(), kControllerSize);
 }
 
 // Feedback.

@@ -93,8 +93,7 @@ class PathSender final : private SentHistory::Listener {
   /// Returns whether feedback is long overdue and fragments have stopped leaving, as in an outage of the link.
   [[nodiscard]] bool is_stalled(Timestamp now) const;
 
-  /// `feedback_list` gets the memory that only feedback touches.
-  void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
+  void list_hot_memory(SessionMemory& memory) const;
   void prefetch_next_frame() const { frames_.prefetch_next_frame(); }
 
  private:

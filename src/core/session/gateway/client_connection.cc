@@ -163,10 +163,10 @@ void ClientConnection::handle_timeout(Timestamp now) {
   if (now >= echoes_.get_probe_time()) send_message(echoes_.create_probe(now));
 }
 
-void ClientConnection::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
-  list.add_range(this, sizeof(*this) - sizeof(client_record_));
-  path_.list_hot_memory(list, feedback_list);
-  slot_->list_hot_memory(list);
+void ClientConnection::list_hot_memory(SessionMemory& memory) const {
+  memory.visit.add_prefix(*this, client_record_);
+  path_.list_hot_memory(memory);
+  slot_->list_hot_memory(memory.send);
 }
 
 void ClientConnection::publish_record() {

@@ -71,7 +71,7 @@ class ClientConnection final : private PathSender::Observer {
   [[nodiscard]] ReplicationWindow& get_replication_window() { return replication_window_; }
   [[nodiscard]] PathSender& get_path() { return path_; }
 
-  void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
+  void list_hot_memory(SessionMemory& memory) const;
   /// Returns whether the client's silence is longer than the loss of a few heartbeats explains.
   [[nodiscard]] bool is_silent(Timestamp now) const;
 

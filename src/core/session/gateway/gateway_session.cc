@@ -214,13 +214,13 @@ void GatewaySession::prefetch_load_state() const {
   prefetch_bytes(&connection.get_path(), sizeof(PathSender));
 }
 
-void GatewaySession::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
-  list.add_object(*this);
-  if (peers_.get_desktop() != nullptr) list.add_object(*peers_.get_desktop());
-  if (const VideoFlow* const flow = get_flow()) flow->list_hot_memory(list);
+void GatewaySession::list_hot_memory(SessionMemory& memory) const {
+  memory.visit.add_prefix(*this, forwarder_);
+  if (peers_.get_desktop() != nullptr) peers_.get_desktop()->stream.list_hot_memory(memory.visit);
+  if (const VideoFlow* const flow = get_flow()) flow->list_hot_memory(memory);
   if (peers_.get_client() == nullptr) return;
-  list.add_object(peers_.get_client()->stream);
-  peers_.get_connection()->list_hot_memory(list, feedback_list);
+  peers_.get_client()->stream.list_hot_memory(memory.visit);
+  peers_.get_connection()->list_hot_memory(memory);
 }
 
 }  // namespace vuora

@@ -35,7 +35,7 @@ class GatewaySession {
   [[nodiscard]] SessionStatus get_status() const;
   /// Starts loading what VideoFlow::collect_load reads.
   void prefetch_load_state() const;
-  void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
+  void list_hot_memory(SessionMemory& memory) const;
 
  private:
   /// These return false for a message that breaks the protocol.

@@ -64,10 +64,17 @@ FlowId GatewayShard::find_or_create_session(SessionId session_id, Timestamp now)
 GatewaySession& GatewayShard::modify_session(FlowId flow_id) {
   SessionSlot& slot = slots_[flow_id];
   if (!std::exchange(slot.is_changed, true)) {
-    slot.hot_memory.prefetch_ranges();
+    if (std::exchange(slot.visit_cycle_index, cycle_index_) != cycle_index_) slot.memory.visit.prefetch_ranges();
     changed_flow_ids_.push_back(flow_id);
   }
   return *slot.session;
+}
+
+GatewaySession& GatewayShard::modify_sending_session(FlowId flow_id) {
+  GatewaySession& session = modify_session(flow_id);
+  SessionSlot& slot = slots_[flow_id];
+  if (std::exchange(slot.send_cycle_index, cycle_index_) != cycle_index_) slot.memory.send.prefetch_ranges();
+  return session;
 }
 
 void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const Secret& key_secret,
@@ -93,12 +100,12 @@ void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& c
 void GatewayShard::prefetch_stream_slot(StreamId stream_id) const {
   const auto position = context_.stream_flow_ids.find(stream_id);
   if (position == context_.stream_flow_ids.end()) return;
-  prefetch_bytes(&slots_[position->second], sizeof(SessionSlot) - sizeof(SessionSlot::feedback_memory));
+  prefetch_bytes(&slots_[position->second], sizeof(SessionSlot) - sizeof(SessionMemory::feedback));
 }
 
 void GatewayShard::prepare_stream_input(StreamId stream_id) {
   const auto position = context_.stream_flow_ids.find(stream_id);
-  if (position != context_.stream_flow_ids.end()) modify_session(position->second);
+  if (position != context_.stream_flow_ids.end()) modify_sending_session(position->second);
 }
 
 void GatewayShard::handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now) {
@@ -121,8 +128,8 @@ std::optional<FlowId> GatewayShard::find_flow_id(ByteView datagram) const {
 
 void GatewayShard::prepare_datagram_input(ByteView datagram) {
   if (const std::optional<FlowId> flow_id = find_flow_id(datagram)) {
-    slots_[*flow_id].feedback_memory.prefetch_ranges();
     modify_session(*flow_id);
+    slots_[*flow_id].memory.feedback.prefetch_ranges();
   }
 }
 
@@ -142,6 +149,7 @@ Timestamp GatewayShard::run_cycle(Timestamp now) {
   now = send_batch(now);
   refresh_changed_sessions(now);
   scheduler_.synchronize_uplink(scheduled_time_, now);
+  ++cycle_index_;
 
   const Timestamp turn_time = scheduler_.get_next_turn_time(now);
   has_ready_turn_ = has_ready_turn_ && turn_time == now;
@@ -171,9 +179,9 @@ void GatewayShard::refresh_changed_sessions(Timestamp now) {
       timers_.set_time(flow_id, kNever);
       free_flow_ids_.push_back(flow_id);
     } else {
-      if (now >= slot.prefetch_expiry_time) {
-        slot.prefetch_expiry_time = now + kPrefetchListLifetime;
-        slot.session->list_hot_memory(slot.hot_memory = {}, slot.feedback_memory = {});
+      if (now >= slot.memory_expiry_time) {
+        slot.memory_expiry_time = now + kPrefetchListLifetime;
+        slot.session->list_hot_memory(slot.memory = {});
       }
       scheduler_.update_flow(flow_id, schedule.flow);
       timers_.set_time(flow_id, std::max(schedule.wake_time, now + kMinTimerDelay));
@@ -189,7 +197,7 @@ Timestamp GatewayShard::send_batch(Timestamp now) {
   while (free_space.size() >= kMaxBurstSize && batch_.size() < kMaxBatchBurstCount) {
     const std::optional<Turn> turn = scheduler_.take_turn();
     if (!turn) break;
-    GatewaySession& session = modify_session(turn->flow_id);
+    GatewaySession& session = modify_sending_session(turn->flow_id);
     const OutgoingBurst outgoing =
         session.write_burst(turn->service_class == ServiceClass::urgent, free_space.first(kMaxBurstSize), now);
     if (outgoing.burst.bytes.empty()) continue;

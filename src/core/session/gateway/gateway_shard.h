@@ -61,15 +61,18 @@ class GatewayShard {
   struct SessionSlot {
     std::unique_ptr<GatewaySession> session;
     bool is_changed = false;
-    Timestamp prefetch_expiry_time;
-    PrefetchList hot_memory;
-    PrefetchList feedback_memory;
+    std::uint16_t visit_cycle_index = 0;  // The last cycle for which `memory.visit` was prefetched.
+    std::uint16_t send_cycle_index = 0;   // The same for `memory.send`.
+    Timestamp memory_expiry_time;
+    SessionMemory memory;
   };
 
   [[nodiscard]] FlowId find_or_create_session(SessionId session_id, Timestamp now);
   [[nodiscard]] std::optional<FlowId> find_flow_id(ByteView datagram) const;
   /// Returns the session, and schedules its state to be read again before the next batch.
   GatewaySession& modify_session(FlowId flow_id);
+  /// The same for a session that will probably send.
+  GatewaySession& modify_sending_session(FlowId flow_id);
   void refresh_changed_sessions(Timestamp now);
   void publish_load(Timestamp now);
   /// Returns the time after the batch was sent.
@@ -93,6 +96,7 @@ class GatewayShard {
   Timestamp load_time_;
   Timestamp trace_time_;
   Timestamp scheduled_time_;
+  std::uint16_t cycle_index_ = 0;  // Of the running or next cycle. It wraps.
   bool has_ready_turn_ = false;
   bool has_published_load_ = false;
   bool is_uplink_recovering_ = false;

@@ -85,6 +85,7 @@ class PeerStream {
   /// Returns how old the instance was when it sent its Hello, which orders its streams.
   [[nodiscard]] Duration get_hello_age() const { return hello_age_; }
   [[nodiscard]] Timestamp get_instance_start_time() const { return instance_start_time_; }
+  void list_hot_memory(PrefetchList& list) const { list.add_prefix(*this, previous_account_); }
 
  private:
   void append_fingerprints(ByteVector& record) const;
@@ -99,6 +100,8 @@ class PeerStream {
   StreamId stream_id_;
   Timestamp activity_time_;
   Timestamp receipt_poll_time_ = kNever;
+  std::uint64_t instance_id_ = 0;
+  Timestamp instance_start_time_ = kNever;
   std::uint32_t weight_ = 1;
   bool is_open_ = true;
   bool has_hello_ = false;
@@ -109,8 +112,6 @@ class PeerStream {
   std::unique_ptr<Token> pending_renewal_;
   Timestamp renewal_request_time_;  // The earliest time of the next request.
   SocketAddress peer_address_;
-  std::uint64_t instance_id_ = 0;
-  Timestamp instance_start_time_ = kNever;
   Duration hello_age_{};
   std::uint64_t membership_digest_ = 0;
   bool is_policy_current_ = true;

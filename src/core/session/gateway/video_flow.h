@@ -62,9 +62,9 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   /// Returns whether a SessionUpdate must not wait for its regular time.
   [[nodiscard]] bool has_urgent_update() const { return encoder_.has_urgent_rate_target(); }
   [[nodiscard]] EncoderControl& get_encoder() { return encoder_; }
-  void list_hot_memory(PrefetchList& list) const {
-    list.add_range(this, sizeof(*this) - sizeof(ReferenceTracker) + sizeof(FrameIndex));
-    queue_.list_hot_memory(list);
+  void list_hot_memory(SessionMemory& memory) const {
+    memory.visit.add_range(this, sizeof(*this) - sizeof(ReferenceTracker) + sizeof(FrameIndex));
+    queue_.list_hot_memory(memory.send);
   }
 
  private:
