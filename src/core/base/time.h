@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cmath>
 
 namespace vuora {
 
@@ -18,8 +19,6 @@ inline constexpr Timestamp kNever = Timestamp::max();
 [[nodiscard]] constexpr double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 [[nodiscard]] constexpr double to_milliseconds(Duration duration) { return to_seconds(duration) * 1e3; }
 
-[[nodiscard]] constexpr Duration from_seconds(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
-}
+[[nodiscard]] inline Duration from_seconds(double seconds) { return Duration{std::llrint(seconds * 1e9)}; }
 
 }  // namespace vuora

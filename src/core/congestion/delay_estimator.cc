@@ -55,7 +55,9 @@ void DelayEstimator::RangeMeter::add_delay(Duration delay, Duration tolerance) {
   range_ = std::min(range_ + ((3 * difference - range_) / difference_count_), kMaxJitter);
 }
 
-DelayEstimator::DelayEstimator() : base_(kBasePeriod), return_base_(kBasePeriod), min_round_trip_(kBasePeriod) {}
+DelayEstimator::DelayEstimator() : base_(kBasePeriod), return_base_(kBasePeriod), min_round_trip_(kBasePeriod) {
+  update_errors();
+}
 
 void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate, Timestamp now) {
   update_base_delay(report, peak_rate, now);
@@ -88,15 +90,16 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
     measure_jitter(sample, foreign_delay, peak_rate, now);
     queue_delay_ = std::clamp(departure_time - sample.return_time - transmission_time, 0ns, queue_delay_);
   }
+  update_errors();
   has_longer_route_ = detect_longer_route(report.return_delay, now);
 }
 
 WireRate DelayEstimator::compute_min_rate(WireBytes size, Timestamp send_time, Timestamp arrival_time) const {
+  if (size < kMinTimedSize) return {};
   const BaseDelay& base = base_.get_value();
   const Duration elapsed = std::clamp(compute_excess_delay(send_time, arrival_time), 0ns, kMaxQueueDelay) +
                            base_increase_ + (kMinTimingError / 2) +
                            from_seconds(to_seconds(get_timing_error()) * kBaseErrorFraction);
-  if (size < kMinTimedSize) return {};
   // The base delay hides the transmission of its own burst, which took less than the round trip.
   return std::max((size - base.size) / elapsed, size / (elapsed + get_min_round_trip()));
 }
@@ -184,16 +187,13 @@ void DelayEstimator::detect_even_spacing(const DeliverySample& sample, Timestamp
   if (even_interval_count_ == kMinEvenSpacingCount) even_spacing_time_ = now;
 }
 
-Duration DelayEstimator::get_jitter() const {
+void DelayEstimator::update_errors() {
   // Jitter that keeps the order of a dense stream delays all of it alike, but the sparse reports show its range.
   const auto [low, high] = std::minmax(compression_maxima_[1], compression_maxima_[2]);
-  return std::max(
+  jitter_ = std::max(
       std::clamp(compression_maxima_[0], low, high),
       is_spacing_even_ ? std::min(return_range_.get_range(), forward_range_.get_range()) : return_range_.get_range());
-}
-
-Duration DelayEstimator::get_timing_error() const {
-  return kMinTimingError + std::max(get_jitter(), forward_range_.get_range());
+  timing_error_ = kMinTimingError + std::max(jitter_, forward_range_.get_range());
 }
 
 /// A longer route delays the reports by as much as the datagrams, and the link's queue does not.

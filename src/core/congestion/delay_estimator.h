@@ -35,9 +35,9 @@ class DelayEstimator {
   /// Returns the mean of that part over the report's samples.
   [[nodiscard]] Duration get_mean_foreign_delay() const { return mean_foreign_delay_; }
   /// Returns the range of the delay that no queue causes.
-  [[nodiscard]] Duration get_jitter() const;
+  [[nodiscard]] Duration get_jitter() const { return jitter_; }
   /// Returns the error of an interval between two arrivals, which other traffic's bursts also raise.
-  [[nodiscard]] Duration get_timing_error() const;
+  [[nodiscard]] Duration get_timing_error() const { return timing_error_; }
   /// Returns whether several recent datagrams waited in a queue that held none of this flow's.
   [[nodiscard]] bool has_other_traffic() const;
   /// Returns whether the latest report moved the base delay to a longer route.
@@ -71,6 +71,7 @@ class DelayEstimator {
   void detect_other_traffic(const DeliverySample& sample);
   void detect_even_spacing(const DeliverySample& sample, Timestamp now);
   void measure_jitter(const DeliverySample& sample, Duration foreign_delay, WireRate peak_rate, Timestamp now);
+  void update_errors();
   [[nodiscard]] bool detect_longer_route(Duration return_delay, Timestamp now);
 
   WindowedExtremum<BaseDelay> base_;
@@ -78,6 +79,8 @@ class DelayEstimator {
   WindowedExtremum<BaseDelay> min_round_trip_;
   Duration base_increase_{};  // By which the base delay may be too high.
   Timestamp base_increase_time_ = Timestamp::min();
+  Duration jitter_{};
+  Duration timing_error_{};
   Duration queue_delay_{};
   Duration foreign_queue_delay_{};
   Duration mean_foreign_delay_{};

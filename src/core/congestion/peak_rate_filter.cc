@@ -152,6 +152,8 @@ void PeakRateFilter::judge_first_sample(const DeliverySample& sample, Duration e
 
 void PeakRateFilter::finish_segment(const DelayEstimator& delays) {
   const Segment segment = std::exchange(segment_, {});
+  // A light flow's frame is one datagram, which has no interval and proves no rate near the estimate.
+  if (segment.interval_count == 0 && segment.lower_bound * kMinStretchRatio <= rate_) return;
   const bool is_even =
       segment.interval_count >= kMinEvenIntervalCount && segment.min_rate < segment.max_rate * kExactRateRatio;
   const bool is_precise = is_even && delays.get_jitter() < segment.arrival_duration / 32;
