@@ -167,6 +167,10 @@ void EndpointLoop::set_send_handler(std::function<void()> prepare_send) {
   state_->environment_.prepare_send = std::move(prepare_send);
 }
 
+void EndpointLoop::set_discard_handler(std::function<void(const std::string&, ByteView)> handle_discard) {
+  state_->environment_.handle_discard = std::move(handle_discard);
+}
+
 void EndpointLoop::set_wake_interval(Duration interval) { state_->moderator_ = WakeModerator(interval); }
 
 void EndpointLoop::close_on_signals() {

@@ -15,6 +15,8 @@ struct ConnectionOptions {
   int receive_buffer_bytes = 2'000'000;  // Of each UDP socket.
   /// On Linux: batched reads with GRO, kernel timestamps and the overflow counter. Off selects the portable code.
   bool use_fast_path = true;
+  /// False if the caller carries a client's UDP datagrams itself, as the test rig does on shared sockets.
+  bool opens_datagram_socket = true;
   /// An address that is a key is replaced by its value before it is dialled, such as to pass through a relay.
   std::map<std::string, std::string> address_overrides;
   ProxySettings proxy;
@@ -47,6 +49,9 @@ class EndpointLoop {
   void set_iteration_handler(std::function<void()> handle_iteration);
   /// `prepare_send` runs before an endpoint's datagram or stream message reaches its socket.
   void set_send_handler(std::function<void()> prepare_send);
+  /// `handle_discard` gets each tunnelled datagram that arrives after its connection was closed, and the dialled
+  /// address.
+  void set_discard_handler(std::function<void(const std::string& address, ByteView datagram)> handle_discard);
   /// Makes a loop with several events in each `interval` wake only once in it.
   void set_wake_interval(Duration interval);
   /// Makes SIGINT and SIGTERM call close_endpoints.

@@ -158,7 +158,7 @@ class AsioConnection final : public SocketConnection,
   void handle_dial_success(DialResult result) override {
     dial_.reset();
     peer_address_ = result.peer_address;
-    if (role_ == Role::client && !result.is_proxied) {
+    if (role_ == Role::client && !result.is_proxied && owner_->get_options().opens_datagram_socket) {
       try {
         datagram_socket_ = std::make_unique<DatagramSocket>(peer_address_, owner_->get_options());
       } catch (const std::system_error&) {
@@ -216,7 +216,11 @@ class AsioConnection final : public SocketConnection,
           has_udp_arrival = deliver_datagrams();
           socket_drop_count_ = datagram_socket_->get_drop_count();
         }
-        if (owner_ != nullptr) deliver_record(*owner_, record);
+        if (owner_ != nullptr) {
+          deliver_record(*owner_, record);
+        } else if (record.type == RecordType::datagram && environment_.handle_discard) {
+          environment_.handle_discard(address_, record.body.get_bytes());
+        }
       });
     }
   }

@@ -11,7 +11,8 @@ struct ConnectionEnvironment {
   MutableByteView stream_scratch;
   std::size_t closing_connection_count = 0;  // Closed connections that are still sending their last messages.
   Duration max_read_delay{};  // The longest wait of a datagram in its socket, since the loop reset this value.
-  std::function<void()> prepare_send = [] {};  // See EndpointLoop::set_send_handler.
+  std::function<void()> prepare_send = [] {};                        // See EndpointLoop::set_send_handler.
+  std::function<void(const std::string&, ByteView)> handle_discard;  // See EndpointLoop::set_discard_handler.
 };
 
 /// The endpoint that a connection reports to.
