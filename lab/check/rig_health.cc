@@ -65,8 +65,15 @@ void RigHealth::read_process_delays() {
     if (lateness > kNormalLateness)
       delays[{row.role, row.index, row.shard_index}].push_back({row.time - lateness, row.time});
   }
+  for (const ProcessFailureRow& row : run_.process_failures) {
+    invalidity_reasons_.push_back(fmt::format("{} {} on host {} failed at {:.3f} s", get_enum_name(row.role), row.index,
+                                              row.host_index, to_seconds(row.time)));
+    delays[{row.role, row.index}].push_back({row.time, kEndOfTime});
+    if (row.role == ProcessRole::client) overflow_counts_.try_emplace({row.role, row.index});
+  }
   for (auto& [id, intervals] : delays) thread_delays_.emplace(id, std::move(intervals));
   for (const auto& [id, count] : overflow_counts_) {
+    if (count == 0) continue;  // Its process failed.
     invalidity_reasons_.push_back(
         fmt::format("the socket of {} {} overflowed {} times, so the wire table is incomplete", get_enum_name(id.role),
                     id.index, count));

@@ -278,8 +278,10 @@ RunRecords::RunRecords(const fs::path& run_directory)
       scenario(load_run_scenario(run_directory)),
       gateways(scenario.cluster.gateway_count),
       processes(read_valid_table<ProcessRow>(run_directory, scenario)),
+      process_failures(read_valid_table<ProcessFailureRow>(run_directory, scenario)),
       rig_delays(read_valid_table<RigDelayRow>(run_directory, scenario)),
       host_loads(read_valid_table<HostLoadRow>(run_directory, scenario)),
+      host_times(read_valid_table<HostTimeRow>(run_directory, scenario)),
       host_settings(read_valid_table<HostSettingsRow>(run_directory, scenario)) {
   for (const SessionPlan& plan : scenario.sessions) sessions.push_back({.plan = plan});
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {

@@ -161,8 +161,10 @@ struct RunRecords {
   std::vector<GroupRecords> groups;
   std::vector<LinkRecords> links;
   std::vector<ProcessRow> processes;
+  std::vector<ProcessFailureRow> process_failures;
   std::vector<RigDelayRow> rig_delays;
   std::vector<HostLoadRow> host_loads;
+  std::vector<HostTimeRow> host_times;
   std::vector<HostSettingsRow> host_settings;
 };
 

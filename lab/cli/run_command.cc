@@ -8,6 +8,8 @@ CommandAction define_run_options(CLI::App& command) {
   const auto options = std::make_shared<RunOptions>();
   command.add_option("scenario", options->scenario_path, "Scenario file")->required();
   command.add_option("-o,--output", options->output_directory, "Directory for the records and logs")->required();
+  add_enum_option<NetworkMode>(command, "--network", options->network_mode,
+                               "Where the network model runs; by default, chosen from the scenario");
   command.add_flag_callback(
       "--no-relay-gro", [options] { options->enable_relay_gro = false; },
       "Make the kernel segment the gateways' bursts, as for a network card with no UDP segmentation");

@@ -64,7 +64,7 @@ class ScenarioNetwork final : public Network {
       return {bytes, uplink.admit_stream_bytes(compute_stream_wire_size(bytes.size()), send_time), send_time};
     }
     const auto row = build_row<WireRow>(header, bytes.size(), send_time);
-    wire_table_.append_row(row);
+    if (config_.records_udp_arrivals) wire_table_.append_row(row);
     if (partitions_.is_blocked(header, send_time)) {
       record_drop(header, bytes.size(), RelayDropCause::partition, send_time);
       return {};

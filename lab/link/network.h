@@ -17,6 +17,7 @@ struct NetworkConfig {
   std::shared_ptr<UplinkQueues> uplinks;
   /// Consecutive datagrams of a burst that are due within this time are delivered together, when the last is due.
   Duration max_chunk_duration = 1ms;
+  bool records_udp_arrivals = true;  // In `wire`. False if they are counted where they leave the gateway's host.
 };
 
 /// The network between the gateways and their peers: uplinks, access links and partitions. The relay and the simulator

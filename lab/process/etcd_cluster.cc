@@ -22,7 +22,9 @@ class EtcdCluster final : public ExternalService {
   EtcdCluster(const ServiceDirectories& directories, PortAllocator& ports)
       : data_directory_(directories.data_directory / "etcd"), log_directory_(directories.log_directory) {
     for (std::size_t index = 0; index < kMemberCount; ++index) {
-      client_urls_.push_back("http://" + format_address(ports.allocate_address()));
+      const std::uint16_t port = ports.allocate_address().port;
+      client_urls_.push_back(fmt::format("http://{}:{}", directories.public_host.value_or("127.0.0.1"), port));
+      listen_urls_.push_back(fmt::format("http://{}:{}", directories.public_host ? "0.0.0.0" : "127.0.0.1", port));
       peer_urls_.push_back("http://" + format_address(ports.allocate_address()));
       initial_cluster_.push_back(fmt::format("etcd-{}={}", index, peer_urls_.back()));
     }
@@ -35,7 +37,7 @@ class EtcdCluster final : public ExternalService {
       const std::string name = fmt::format("etcd-{}", index);
       members_.emplace_back(ProcessOptions{
           .arguments = {"etcd", "--name=" + name, "--data-dir=" + (data_directory_ / name).string(),
-                        "--listen-client-urls=" + client_urls_[index], "--advertise-client-urls=" + client_urls_[index],
+                        "--listen-client-urls=" + listen_urls_[index], "--advertise-client-urls=" + client_urls_[index],
                         "--listen-peer-urls=" + peer_urls_[index], "--initial-advertise-peer-urls=" + peer_urls_[index],
                         fmt::format("--initial-cluster={}", fmt::join(initial_cluster_, ","))},
           .log_path = log_directory_ / (name + ".log")});
@@ -59,6 +61,7 @@ class EtcdCluster final : public ExternalService {
   std::filesystem::path data_directory_;
   std::filesystem::path log_directory_;
   std::vector<std::string> client_urls_;
+  std::vector<std::string> listen_urls_;
   std::vector<std::string> peer_urls_;
   std::vector<std::string> initial_cluster_;
   std::list<ChildProcess> members_;

@@ -2,12 +2,13 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "lab/process/port_allocator.h"
 
 namespace vuora {
 
-/// A real server on loopback, run as child processes. They are killed when the thread that started them ends.
+/// A real server, run as child processes. They are killed when the thread that started them ends.
 class ExternalService {
  public:
   virtual ~ExternalService() = default;
@@ -28,7 +29,14 @@ struct ServiceDirectories {
   std::filesystem::path data_directory;  // Absolute. The service creates a subdirectory.
   std::filesystem::path log_directory;
   bool is_durable = false;  // The initial data must survive a power loss, which makes the first start slower.
+  /// The name under which other hosts reach the service, which then listens on every address. By default it is on
+  /// loopback.
+  std::optional<std::string> public_host;
+  std::size_t client_count = 0;  // Of the gateways, if there may be dozens.
 };
+
+/// Returns the URI of the server that create_postgres_server started at `address`, with a local copy of its `pgpass`.
+[[nodiscard]] std::string format_postgres_url(std::string_view address, const std::filesystem::path& password_file);
 
 /// Three etcd members, not yet started. `ports` must outlive them.
 [[nodiscard]] std::unique_ptr<ExternalService> create_etcd_cluster(const ServiceDirectories& directories,

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <libpq-fe.h>
 
+#include <fstream>
+
 #include "core/base/bytes.h"
 #include "core/protocol/hex.h"
 #include "lab/process/child_process.h"
@@ -16,6 +18,9 @@ namespace fs = std::filesystem;
 
 /// PostgreSQL refuses to run as root.
 constexpr UserIds kNobody{65'534, 65'534};
+
+/// Covers the archive's writes, queries and the policy.
+constexpr std::size_t kConnectionsPerGateway = 6;
 
 /// Debian keeps the server programs out of PATH, in one directory for each version.
 fs::path find_program(std::string_view name) {
@@ -36,7 +41,9 @@ class PostgresServer final : public ExternalService {
         password_file_(directories.data_directory / "pgpass"),
         log_path_(directories.log_directory / "postgres.log"),
         port_(ports.allocate_address().port),
-        is_durable_(directories.is_durable) {
+        is_durable_(directories.is_durable),
+        public_host_(directories.public_host),
+        max_connection_count_(std::max<std::size_t>(300, kConnectionsPerGateway * directories.client_count)) {
     fs::create_directories(directory_);
     if (!fs::exists(directory_ / "data")) {
       const std::string password = format_hex(generate_random<std::array<std::uint8_t, 16>>());
@@ -52,8 +59,7 @@ class PostgresServer final : public ExternalService {
   }
 
   [[nodiscard]] std::vector<std::string> get_urls() const override {
-    return {fmt::format("postgresql://vuora@127.0.0.1:{}/postgres?sslmode=disable&passfile=%{:02x}", port_,
-                        fmt::join(view_as_bytes(password_file_.native()), "%"))};
+    return {format_postgres_url(fmt::format("{}:{}", public_host_.value_or("127.0.0.1"), port_), password_file_)};
   }
 
   void start_service() override {
@@ -68,11 +74,13 @@ class PostgresServer final : public ExternalService {
       ChildProcess initdb(std::move(options));
       initdb.wait_until_ready([&] { return initdb.poll_exit().has_value(); });
       if (initdb.poll_exit().value().wait_status != 0) throw std::runtime_error(initdb.describe_failure());
+      if (public_host_)
+        std::ofstream(directory_ / "data/pg_hba.conf", std::ios::app) << "host all vuora 0.0.0.0/0 scram-sha-256\n";
     }
-    server_.emplace(
-        create_options({find_program("postgres"), "-D", directory + "/data", fmt::format("--port={}", port_),
-                        "--listen_addresses=127.0.0.1",
-                        "--unix_socket_directories=", "--dynamic_shared_memory_type=mmap", "--max_connections=300"}));
+    server_.emplace(create_options(
+        {find_program("postgres"), "-D", directory + "/data", fmt::format("--port={}", port_),
+         public_host_ ? "--listen_addresses=0.0.0.0" : "--listen_addresses=127.0.0.1", "--unix_socket_directories=",
+         "--dynamic_shared_memory_type=mmap", fmt::format("--max_connections={}", max_connection_count_)}));
     server_->wait_until_ready([url = get_urls().front()] { return PQping(url.c_str()) == PQPING_OK; });
   }
 
@@ -94,12 +102,19 @@ class PostgresServer final : public ExternalService {
   fs::path log_path_;
   std::uint16_t port_;
   bool is_durable_;
+  std::optional<std::string> public_host_;
+  std::size_t max_connection_count_;
   FileDescriptor directory_descriptor_;
   std::optional<UserIds> user_;
   std::optional<ChildProcess> server_;
 };
 
 }  // namespace
+
+std::string format_postgres_url(std::string_view address, const fs::path& password_file) {
+  return fmt::format("postgresql://vuora@{}/postgres?sslmode=disable&passfile=%{:02x}", address,
+                     fmt::join(view_as_bytes(password_file.native()), "%"));
+}
 
 std::unique_ptr<ExternalService> create_postgres_server(const ServiceDirectories& directories, PortAllocator& ports) {
   return std::make_unique<PostgresServer>(directories, ports);

@@ -34,7 +34,7 @@ bool SocketBlackhole::is_supported() {
   return is_permitted;
 }
 
-SocketBlackhole::SocketBlackhole(pid_t process_id, std::uint16_t port) {
+SocketBlackhole::SocketBlackhole(pid_t process_id, const std::vector<std::uint16_t>& ports) {
   // A running child could accept a connection after its descriptors are listed.
   ::kill(process_id, SIGSTOP);
   siginfo_t status{};
@@ -46,7 +46,8 @@ SocketBlackhole::SocketBlackhole(pid_t process_id, std::uint16_t port) {
   for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", process_id))) {
     if (!entry.is_socket()) continue;
     FileDescriptor socket = duplicate_descriptor(process, std::stoi(entry.path().filename()));
-    if (get_local_address(check_system_call(socket.get(), "pidfd_getfd")).port != port) continue;
+    if (std::ranges::count(ports, get_local_address(check_system_call(socket.get(), "pidfd_getfd")).port) == 0)
+      continue;
     set_socket_option(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &drop_all});
     set_socket_option(socket.get(), SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
     sockets_.push_back(std::move(socket));

@@ -13,8 +13,8 @@ class SocketBlackhole {
   /// Returns whether the system permits pidfd_getfd on a child. A container's seccomp profile may not.
   [[nodiscard]] static bool is_supported();
 
-  /// Stops the child `process_id`, which the caller then kills, and takes its sockets on the local `port`.
-  SocketBlackhole(pid_t process_id, std::uint16_t port);
+  /// Stops the child `process_id`, which the caller then kills, and takes its sockets on the local `ports`.
+  SocketBlackhole(pid_t process_id, const std::vector<std::uint16_t>& ports);
   SocketBlackhole(const SocketBlackhole&) = delete;
   SocketBlackhole& operator=(const SocketBlackhole&) = delete;
   /// Resets the connections, as a host does after a reboot, and frees the port.

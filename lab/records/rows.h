@@ -51,8 +51,21 @@ struct WireRow {
   std::uint32_t wire_bytes = 0;
 };
 
+/// UDP datagrams that reached a client's process, in a run whose `wire` rows come from the gateways' hosts.
+struct ArrivalRow {
+  static constexpr std::string_view kTableName = "arrivals";
+
+  std::uint32_t session_id = 0;
+  GatewayId gateway = 0;
+  Duration time{};
+  std::uint32_t datagram_count = 0;
+  std::uint32_t wire_bytes = 0;
+  std::uint32_t gap_datagram_count = 0;  // What their sequence numbers show to be missing before them.
+  std::uint32_t gap_wire_bytes = 0;
+};
+
 VUORA_ENUM(RelayDropCause, uplink_queue, link_queue, random_loss, mtu, udp_blocked, partition, stale_address,
-           client_absent, policer, uplink_loss);
+           client_absent, policer, uplink_loss, host_network);
 
 /// Rows with the same session, gateway and cause add up.
 struct RelayDropRow {
@@ -162,6 +175,16 @@ struct ProcessRow {
   std::int64_t max_rss_bytes = 0;
 };
 
+/// A process that ended by itself or did not stop, in a run on several hosts. The run continued without it.
+struct ProcessFailureRow {
+  static constexpr std::string_view kTableName = "process_failures";
+
+  ProcessRole role = ProcessRole::gateway;
+  std::uint32_t index = 0;
+  std::uint32_t host_index = 0;
+  Duration time{};
+};
+
 inline constexpr Duration kMinRigDelay = 2ms;
 
 /// A desktop, client or relay thread ran over kMinRigDelay late, or the relay's own socket overflowed.
@@ -187,6 +210,22 @@ struct HostLoadRow {
   Duration end_time{};
   double idle_percent = 0;
   double steal_percent = 0;  // Of the time in which the cores had work: what the hypervisor gave to others.
+};
+
+/// How the cores of one host spent the same period, in core-seconds, and what its network devices carried.
+struct HostTimeRow {
+  static constexpr std::string_view kTableName = "host_time";
+
+  std::uint32_t host_index = 0;
+  Duration start_time{};
+  Duration end_time{};
+  double user_s = 0;
+  double kernel_s = 0;
+  double disk_wait_s = 0;
+  double steal_s = 0;
+  double idle_s = 0;
+  std::int64_t sent_bytes = 0;  // This and the next omit loopback.
+  std::int64_t received_bytes = 0;
 };
 
 static_assert(sizeof(CapturedRow) == 48 && sizeof(OutcomeRow) == 40 && sizeof(WireRow) == 24 &&

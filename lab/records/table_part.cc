@@ -232,17 +232,30 @@ void PartWriter::run_flush_loop(const std::stop_token& stop_token) {
   }
 }
 
+std::vector<std::string> list_parts(const fs::path& run_directory, std::string_view table_name) {
+  const fs::path table_directory = run_directory / kTablesDirectoryName / table_name;
+  if (!fs::exists(table_directory)) return {};
+  std::vector<fs::path> paths;
+  for (const fs::directory_entry& entry : fs::directory_iterator(table_directory)) {
+    if (entry.path().extension() == ".rows") paths.push_back(entry.path());
+  }
+  std::ranges::sort(paths);
+  std::vector<std::string> names(paths.size());
+  std::ranges::transform(paths, names.begin(), [](const fs::path& path) { return path.stem().string(); });
+  return names;
+}
+
 void read_parts(const fs::path& run_directory, TableLayout layout, std::optional<std::string_view> part_name,
                 const std::function<void(ByteView)>& handle_rows) {
-  const fs::path table_directory = run_directory / kTablesDirectoryName / layout.name;
-  if (!fs::exists(table_directory)) return;
-  std::vector<fs::path> part_paths;
-  for (const fs::directory_entry& entry : fs::directory_iterator(table_directory)) {
-    const fs::path& path = entry.path();
-    if (path.extension() == ".rows" && (!part_name || path.stem() == *part_name)) part_paths.push_back(path);
+  const auto read_part = [&](std::string_view name) {
+    const fs::path path = run_directory / kTablesDirectoryName / layout.name / fmt::format("{}.rows", name);
+    if (fs::exists(path)) PartReader(path, layout.row_size).read_rows(handle_rows);
+  };
+  if (part_name) {
+    read_part(*part_name);
+  } else {
+    for (const std::string& name : list_parts(run_directory, layout.name)) read_part(name);
   }
-  std::ranges::sort(part_paths);
-  for (const fs::path& path : part_paths) PartReader(path, layout.row_size).read_rows(handle_rows);
 }
 
 }  // namespace vuora

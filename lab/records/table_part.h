@@ -60,6 +60,10 @@ class PartWriter {
   std::jthread flush_thread_;
 };
 
+/// Returns the names of a table's parts, in ascending order.
+[[nodiscard]] std::vector<std::string> list_parts(const std::filesystem::path& run_directory,
+                                                  std::string_view table_name);
+
 /// Passes every row of a table, or of the part named `part_name`, to `handle_rows`, in batches that are aligned for any
 /// row type. Writers may be running. Throws InputError for a damaged part, or one of another format version.
 void read_parts(const std::filesystem::path& run_directory, TableLayout layout,

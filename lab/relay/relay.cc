@@ -4,7 +4,6 @@
 
 #include <cstdlib>
 
-#include "lab/relay/host_connection.h"
 #include "lab/relay/relay_shard.h"
 #include "lab/relay/shard_steering.h"
 #include "lab/relay/stream_acceptor.h"
@@ -31,7 +30,7 @@ std::jthread start_thread(std::function<void(const std::stop_token&)> body) {
 struct Relay::State {
   const Scenario& scenario;
   RelayConfig config;
-  TrunkHub trunks;
+
   std::deque<RelayShard> shards;
   EventDispatcher dispatcher;
   StreamAcceptor acceptor{config, dispatcher, [this](IncomingStream stream) {
@@ -45,15 +44,11 @@ struct Relay::State {
   }
 };
 
-Relay::Relay(const Scenario& scenario, RelayConfig config, const ClusterKey& key,
-             const std::filesystem::path& run_directory)
+Relay::Relay(const Scenario& scenario, RelayConfig config, const std::filesystem::path& run_directory)
     : state_(new State{scenario, std::move(config)}) {
   for (std::size_t index = 0; index < state_->config.thread_count; ++index) {
-    state_->shards.emplace_back(scenario, state_->config, state_->trunks, index, run_directory);
+    state_->shards.emplace_back(scenario, state_->config, index, run_directory);
   }
-  if (state_->config.trunk_addresses.empty()) return;
-  state_->trunks.connect_trunks(
-      state_->config, key, [this](const TrunkPacket& packet) { state_->get_shard(packet.header).post_packet(packet); });
 }
 
 Relay::~Relay() = default;
@@ -63,10 +58,6 @@ void Relay::start_threads(Timestamp start_time) {
   for (RelayShard& shard : state_->shards) {
     state_->threads.push_back(start_thread(
         [=, &shard](const std::stop_token& stop_token) { shard.run_loop(stop_token, start_time, uplinks); }));
-  }
-  if (!state_->config.trunk_addresses.empty()) {
-    state_->threads.push_back(start_thread(
-        [=, &trunks = state_->trunks](const std::stop_token& stop_token) { trunks.run_loop(stop_token, start_time); }));
   }
   state_->threads.push_back(start_thread([&dispatcher = state_->dispatcher](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {

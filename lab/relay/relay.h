@@ -6,12 +6,11 @@
 
 namespace vuora {
 
-/// Carries the traffic between the gateways and their peers through the network model, on threads of its own.
+/// Carries the traffic between one host's gateways and their peers through the network model, on threads of its own.
 class Relay {
  public:
-  /// Binds every address and connects to the other hosts' relays. `scenario` must outlive the relay.
-  Relay(const Scenario& scenario, RelayConfig config, const ClusterKey& key,
-        const std::filesystem::path& run_directory);
+  /// Binds every address. `scenario` must outlive the relay.
+  Relay(const Scenario& scenario, RelayConfig config, const std::filesystem::path& run_directory);
   /// Records everything that the gateways have sent, and stops.
   ~Relay();
 

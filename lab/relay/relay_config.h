@@ -8,10 +8,11 @@
 
 namespace vuora {
 
-/// How the desktops or the clients of this host reach one gateway.
+/// How the desktops or the clients reach one gateway.
 struct PortRoute {
-  SocketAddress gateway_address;               // Valid only on the gateway's own host.
+  SocketAddress gateway_address;               // What the gateway binds. Valid only on its own host.
   std::optional<SocketAddress> relay_address;  // Unset if the peers connect directly.
+  bool is_modelled = false;                    // Whether the traffic crosses the network model.
 
   bool operator==(const PortRoute&) const = default;
 };
@@ -21,10 +22,10 @@ struct GatewayRoute {
   EnumArray<Role, PortRoute> ports;
 };
 
-/// One host's view of a run. Each host runs one relay, and a session's desktop and client share a host.
+/// One host's view of a run's network. A session's desktop and client share a host.
 struct RelayConfig {
   std::uint32_t host_index = 0;
-  std::uint32_t thread_count = 1;
+  std::uint32_t thread_count = 1;  // 0 if the run has no relay.
   /// A busy relay thread wakes at most once in this time.
   Duration wake_interval{};
   bool has_priority = false;  // Over the other nodes, when they compete for cores.
@@ -34,8 +35,6 @@ struct RelayConfig {
   bool enable_gro = true;
   std::vector<GatewayRoute> gateways;
   std::vector<std::uint32_t> session_hosts;
-  /// By host, and empty if there is only one. This host's entry is the address to bind.
-  std::vector<SocketAddress> trunk_addresses;
 };
 
 }  // namespace vuora

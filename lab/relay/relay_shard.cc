@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "core/protocol/codec.h"
 #include "platform/io/clock.h"
 #include "platform/io/process_settings.h"
 
@@ -15,37 +14,24 @@ namespace {
 /// A shorter wait ignores the sockets, so that under load no gateway pays for waking the relay. A late read delays
 /// nothing, because the model counts from the kernel's receive timestamp.
 constexpr Duration kMinBlockingWait = 500us;
-/// Larger pieces of a stream carry frames, whose time between hosts is lateness of the rig.
-constexpr std::size_t kMaxHeartbeatSize = 400;
 /// Capacity estimators see the relay's lateness as jitter, so it wakes more often than the endpoints of a full host.
 constexpr Duration kMaxRelayWakeInterval = 250us;
 /// The longest burst of a gateway's pacer.
 constexpr Duration kWholeBurstDuration = 4ms;
-constexpr std::size_t kMaxPostedPacketsSize = 256'000'000;
 
 }  // namespace
 
-RelayShard::RelayShard(const Scenario& scenario, const RelayConfig& config, TrunkHub& trunks, std::size_t shard_index,
+RelayShard::RelayShard(const Scenario& scenario, const RelayConfig& config, std::size_t shard_index,
                        const std::filesystem::path& run_directory)
     : scenario_(scenario),
       config_(config),
       shard_index_(shard_index),
-      trunks_(trunks),
+
       network_config_{run_directory, fmt::format("relay-{}-{}", config.host_index, shard_index)},
       delay_table_(run_directory, network_config_.part_name),
       datagram_proxy_(scenario, config, dispatcher_, *this),
       wake_event_(check_system_call(::eventfd(0, EFD_SEMAPHORE | EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
   dispatcher_.watch_descriptor(wake_event_.get(), EPOLLIN, [this](std::uint32_t) { add_posted_stream(); });
-  dispatcher_.watch_descriptor(packet_event_.get_descriptor(), EPOLLIN | EPOLLET,
-                               [this](std::uint32_t) { handle_posted_packets(); });
-}
-
-void RelayShard::post_packet(const TrunkPacket& packet) {
-  const std::scoped_lock lock(posted_packets_mutex_);
-  if (posted_packets_.size() > kMaxPostedPacketsSize)
-    throw std::runtime_error("this host is too slow for this scenario");
-  if (posted_packets_.empty()) packet_event_.signal_event();
-  encode_value(packet, posted_packets_);
 }
 
 void RelayShard::post_stream(IncomingStream stream) {
@@ -77,60 +63,19 @@ void RelayShard::run_loop(const std::stop_token& stop_token, Timestamp start_tim
 }
 
 void RelayShard::route_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) {
-  // A datagram crosses the trunk before its access link, whose delay then hides the trunk's.
-  if (header.kind != PacketKind::datagrams || get_destination_host(header) == config_.host_index) {
-    network_->send_packet(header, bytes, send_time);
-    return;
-  }
-  Network::UplinkOutput burst{bytes, send_time};
-  if (header.direction == Direction::from_gateway) burst = network_->cross_uplink(header, bytes, send_time);
-  if (burst.bytes.empty()) return;
-  trunks_.queue_packet(get_destination_host(header),
-                       {header, burst.finish_time - network_config_.start_time, burst.bytes});
+  network_->send_packet(header, bytes, send_time);
 }
 
 void RelayShard::deliver_packet(const PacketHeader& header, ByteView bytes) {
   if (header.kind == PacketKind::datagrams) {
     const ByteView refused_bytes = datagram_proxy_.deliver_datagrams(header, bytes);
-    if (!refused_bytes.empty() && header.direction == Direction::from_gateway) {
+    if (!refused_bytes.empty()) {
       network_->record_drop(header, refused_bytes.size(), RelayDropCause::client_absent, get_monotonic_time());
     }
     return;
   }
-  if (const std::uint32_t host_index = get_destination_host(header); host_index != config_.host_index) {
-    trunks_.queue_packet(host_index, {header, get_monotonic_time() - network_config_.start_time, bytes});
-  } else {
-    stream_proxy_->deliver_packet(header, bytes);
-  }
+  stream_proxy_->deliver_packet(header, bytes);
   stream_proxy_->resume_sender(header);
-}
-
-void RelayShard::handle_posted_packets() {
-  current_packets_.clear();
-  {
-    const std::scoped_lock lock(posted_packets_mutex_);
-    current_packets_.swap(posted_packets_);
-  }
-  const Timestamp now = get_monotonic_time();
-  Timestamp oldest_stream_time = now;
-  Decoder decoder(current_packets_);
-  while (const std::optional<TrunkPacket> packet = decoder.decode_value<TrunkPacket>()) {
-    const Timestamp time = network_config_.start_time + packet->time;
-    if (packet->header.kind != PacketKind::datagrams) {
-      if (packet->bytes.size() > kMaxHeartbeatSize) oldest_stream_time = std::min(oldest_stream_time, time);
-      stream_proxy_->deliver_packet(packet->header, packet->bytes);
-    } else if (packet->header.direction == Direction::from_gateway) {
-      network_->cross_access_link(packet->header, {packet->bytes, time});
-    } else {
-      network_->send_packet(packet->header, packet->bytes, time);
-    }
-  }
-  record_lateness(now - oldest_stream_time - trunks_.get_flush_interval(), now);
-}
-
-std::uint32_t RelayShard::get_destination_host(const PacketHeader& header) const {
-  return header.direction == Direction::to_gateway ? config_.gateways[header.gateway].host_index
-                                                   : config_.session_hosts[header.session_id];
 }
 
 void RelayShard::add_posted_stream() {

@@ -1,34 +1,29 @@
 #pragma once
 
+#include <mutex>
 #include <stop_token>
 
 #include "lab/records/table_writer.h"
 #include "lab/relay/datagram_proxy.h"
 #include "lab/relay/stream_proxy.h"
-#include "lab/relay/trunk_hub.h"
-#include "platform/io/event_counter.h"
 
 namespace vuora {
 
-/// One relay thread. It carries all traffic of its sessions, and shares only the uplink queues and the trunks.
+/// One relay thread. It carries all traffic of its sessions, and shares only the uplink queues .
 class RelayShard final : private PacketRouter {
  public:
-  /// Binds the UDP sockets. `scenario`, `config` and `trunks` must outlive the shard.
-  RelayShard(const Scenario& scenario, const RelayConfig& config, TrunkHub& trunks, std::size_t shard_index,
+  /// Binds the UDP sockets. `scenario` and `config` must outlive the shard.
+  RelayShard(const Scenario& scenario, const RelayConfig& config, std::size_t shard_index,
              const std::filesystem::path& run_directory);
 
   /// Thread-safe.
   void post_stream(IncomingStream stream);
-  /// Takes a packet from another host. Thread-safe. Throws std::runtime_error if the thread is too far behind.
-  void post_packet(const TrunkPacket& packet);
   /// Returns after a stop request, once everything that the gateways sent is recorded.
   void run_loop(const std::stop_token& stop_token, Timestamp start_time, std::shared_ptr<UplinkQueues> uplinks);
 
  private:
   void route_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) override;
   void deliver_packet(const PacketHeader& header, ByteView bytes);
-  void handle_posted_packets();
-  [[nodiscard]] std::uint32_t get_destination_host(const PacketHeader& header) const;
   /// Takes one stream in each cycle, so that a burst of handshakes delays no datagram.
   void add_posted_stream();
   void deliver_due_packets();
@@ -40,18 +35,13 @@ class RelayShard final : private PacketRouter {
   const Scenario& scenario_;
   const RelayConfig& config_;
   std::size_t shard_index_;
-  TrunkHub& trunks_;
+
   NetworkConfig network_config_;
   TableWriter<RigDelayRow> delay_table_;
   EventDispatcher dispatcher_;
   DatagramProxy datagram_proxy_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<StreamProxy> stream_proxy_;
-
-  EventCounter packet_event_;
-  std::mutex posted_packets_mutex_;
-  ByteVector posted_packets_;  // Encoded.
-  ByteVector current_packets_;
 
   FileDescriptor wake_event_;
   std::mutex posted_streams_mutex_;

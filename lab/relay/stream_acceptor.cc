@@ -11,10 +11,7 @@ constexpr std::size_t kMaxClientHelloSize = 4'096;
 }  // namespace
 
 StreamAcceptor::StreamAcceptor(const RelayConfig& config, EventDispatcher& dispatcher, StreamHandler handle_stream)
-    : dispatcher_(dispatcher),
-      handle_stream_(std::move(handle_stream)),
-      session_count_(config.session_hosts.size()),
-      next_flow_id_(std::uint64_t{config.host_index} << 32) {
+    : dispatcher_(dispatcher), handle_stream_(std::move(handle_stream)), session_count_(config.session_hosts.size()) {
   for (GatewayId gateway = 0; gateway < config.gateways.size(); ++gateway) {
     for (const Role role : kEnumValues<Role>) {
       const std::optional<SocketAddress>& address = config.gateways[gateway].ports[role].relay_address;

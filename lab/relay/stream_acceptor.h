@@ -21,7 +21,7 @@ class StreamAcceptor {
   EventDispatcher& dispatcher_;
   StreamHandler handle_stream_;
   std::size_t session_count_;
-  std::uint64_t next_flow_id_;
+  std::uint64_t next_flow_id_ = 0;
   std::vector<FileDescriptor> listeners_;
   std::map<int, IncomingStream> pending_streams_;
 };

@@ -13,8 +13,6 @@ namespace {
 constexpr int kStreamBufferBytes = 200'000;
 /// The in-flight limit of a 50 Mbps flow. Beyond it, a tunnel gets back-pressure.
 constexpr std::size_t kMaxHeldTunnelSize = 1'000'000;
-/// Back-pressure does not cross hosts. A connection whose reader is this far behind a remote sender is closed.
-constexpr std::size_t kMaxUnsentSize = 16'000'000;
 constexpr Duration kTunnelPollInterval = 250us;
 /// Longer than the interval of a standby's echoes.
 constexpr Duration kTunnelIdleTimeout = 1s;
@@ -68,7 +66,6 @@ void StreamProxy::deliver_packet(const PacketHeader& header, ByteView bytes) {
   if (end->unsent_bytes.empty()) unflushed_ends_.emplace_back(header.flow_id, end->header.direction);
   end->unsent_bytes.insert(end->unsent_bytes.end(), bytes.begin(), bytes.end());
   end->is_open = true;
-  if (end->unsent_bytes.size() > kMaxUnsentSize) ::shutdown(end->socket.get(), SHUT_RDWR);
 }
 
 void StreamProxy::flush_writes() {

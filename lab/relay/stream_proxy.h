@@ -20,7 +20,7 @@ struct IncomingStream {
 };
 
 /// One relay thread's TCP connections. A connection has two ends, a socket to the peer and a socket to the gateway,
-/// which exchange packets through the network model and may be on different hosts.
+/// which exchange packets through the network model.
 class StreamProxy {
  public:
   /// Every argument must outlive the proxy.
@@ -62,8 +62,7 @@ class StreamProxy {
     std::list<ByteVector> held_reads;
     std::size_t held_size = 0;
     TunnelScanner scanner;  // Of the bytes towards a client.
-    /// At a client's end: the size and arrival time of each tunnelled datagram that the other end has read on this
-    /// host.
+    /// At a client's end: the size and arrival time of each tunnelled datagram that the other end has read.
     std::vector<std::pair<std::size_t, Timestamp>> undelivered_datagrams;
   };
 

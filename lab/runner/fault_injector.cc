@@ -116,11 +116,18 @@ void ProcessFaultInjector::restart_nodes(const Event& event, const EventRow& row
 }
 
 void ProcessFaultInjector::stop_gateway(const Event& event, EventRow row) {
-  if (event.silent) row.time = event.time;  // The relay cut the gateway off at exactly this time.
+  if (event.silent) row.time = event.time;  // The model cut the gateway off at exactly this time.
   const NodeId node = find_targets(event).front();
-  const PortRoute& desktop_port = plan_.relay.gateways[node.index].ports[Role::desktop];
-  if (event.silent && !desktop_port.relay_address && nodes_.is_running(node)) {
-    blackholes_.try_emplace(node.index, nodes_.get_process_id(node), desktop_port.gateway_address.port);
+  const GatewayRoute& route = plan_.relay.gateways[node.index];
+  // Another host's model may cut the gateway off a clock error later, so without a relay the clients' port is silent
+  // too.
+  if (event.silent && !(route.ports[Role::desktop].is_modelled && plan_.has_relay()) && supports_blackhole_ &&
+      nodes_.is_running(node)) {
+    std::vector<std::uint16_t> ports;
+    for (const PortRoute& port : route.ports.values) {
+      if (!port.relay_address) ports.push_back(port.gateway_address.port);
+    }
+    blackholes_.try_emplace(node.index, nodes_.get_process_id(node), ports);
   }
   nodes_.stop_node(node, event.action == Action::kill_gateway ? SIGKILL : SIGTERM);
   run_after_exit(event, [this, row] { record_event_end(row); });

@@ -49,7 +49,8 @@ class ProcessFaultInjector {
   TableWriter<EventRow> event_table_;
   std::multimap<Duration, Step> steps_;
   std::vector<ExitStep> exit_steps_;
-  std::map<GatewayId, SocketBlackhole> blackholes_;  // The desktop ports of silently killed gateways.
+  std::map<GatewayId, SocketBlackhole> blackholes_;  // Of silently killed gateways.
+  bool supports_blackhole_ = SocketBlackhole::is_supported();
   /// By action and group. If restarts overlap, the last one to end starts the processes.
   std::map<std::pair<Action, std::optional<std::size_t>>, int> pending_restart_counts_;
 };

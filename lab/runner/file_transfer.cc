@@ -12,8 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kGatheredDirectoryNames{kTablesDirectoryName, kNodesDirectoryName, kLogsDirectoryName,
-                                             kVideoDirectoryName};
+constexpr std::array kGatheredDirectoryNames{kTablesDirectoryName, kLogsDirectoryName, kVideoDirectoryName};
 constexpr std::size_t kChunkSize = 1'000'000;
 
 // Each file is sent as its relative path, its chunks and an empty chunk. An empty path ends the transfer.
@@ -41,8 +40,8 @@ void send_files(HostChannel& channel, const fs::path& run_directory) {
 
 void receive_file(HostChannel& channel, const fs::path& path) {
   fs::create_directories(path.parent_path());
-  const bool is_new = !fs::exists(path);  // Each host has its own copy of the key, the plan and the start time.
-  std::ofstream file(is_new ? path : "/dev/null", std::ios::binary);
+  if (fs::exists(path)) throw std::runtime_error("two hosts have the file " + path.string());
+  std::ofstream file(path, std::ios::binary);
   for (ByteView chunk; !(chunk = channel.receive_message<ByteView>()).empty();) file << view_as_text(chunk);
   if (!file.flush()) throw std::runtime_error("cannot write " + path.string());
 }

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <poll.h>
 
-#include "lab/relay/host_connection.h"
+#include "lab/runner/host_connection.h"
 #include "platform/io/clock.h"
 #include "platform/io/tcp_socket.h"
 

@@ -11,7 +11,7 @@ namespace vuora {
 /// Blocking messages between two `vuora run` processes. Throws std::runtime_error if the other one is gone.
 class HostChannel {
  public:
-  static constexpr std::size_t kMaxMessageSize = 4'000'000;
+  static constexpr std::size_t kMaxMessageSize = 1'000'000'000;
 
   HostChannel(TlsConnection connection, std::size_t peer_host_index);
 
@@ -56,17 +56,30 @@ class HostGroup {
   /// `address` is where host 0 listens.
   HostGroup(std::size_t host_index, std::size_t host_count, const SocketAddress& address, const ClusterKey& key);
 
-  /// Returns every host's `value`, by host.
+  /// Returns every host's `value`, by host, on the first host, and nothing on the others.
   template <typename Value>
-  std::vector<Value> exchange_values(const Value& value) {
+  std::vector<Value> gather_values(const Value& value) {
     if (!is_first_host()) {
       channels_.front().send_message(value);
-      return channels_.front().receive_message<std::vector<Value>>();
+      return {};
     }
     std::vector<Value> values{value};
     for (HostChannel& channel : channels_) values.push_back(channel.receive_message<Value>());
-    for (HostChannel& channel : channels_) channel.send_message(values);
     return values;
+  }
+
+  /// Returns the first host's `value`.
+  template <typename Value>
+  Value broadcast_value(const Value& value) {
+    if (!is_first_host()) return channels_.front().receive_message<Value>();
+    for (HostChannel& channel : channels_) channel.send_message(value);
+    return value;
+  }
+
+  /// Returns every host's `value`, by host.
+  template <typename Value>
+  std::vector<Value> exchange_values(const Value& value) {
+    return broadcast_value(gather_values(value));
   }
 
   void wait_for_hosts() { exchange_values(0); }

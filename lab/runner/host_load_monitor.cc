@@ -12,47 +12,76 @@ namespace {
 /// The counters advance in ticks of 10 ms, so this resolves 4% of one core.
 constexpr Duration kLoadSampleInterval = 250ms;
 
-double compute_percent(std::int64_t part_count, std::int64_t other_count) {
-  return part_count <= 0 ? 0 : 100.0 * static_cast<double>(part_count) / static_cast<double>(part_count + other_count);
+double compute_share_percent(double part, double others) { return part <= 0 ? 0 : 100 * part / (part + others); }
+
+void read_network_counters(HostTimeRow& counters) {
+  std::ifstream file("/proc/net/dev");
+  for (std::string line; std::getline(file, line);) {
+    const std::size_t name_end = line.find(':');
+    if (name_end == std::string::npos || line.substr(0, name_end).ends_with(" lo")) continue;
+    std::array<std::int64_t, 9> values{};
+    std::istringstream fields(line.substr(name_end + 1));
+    for (std::int64_t& value : values) fields >> value;
+    // A tunnel's bytes also cross the device below it, so only the busiest device counts.
+    counters.received_bytes = std::max(counters.received_bytes, values.front());
+    counters.sent_bytes = std::max(counters.sent_bytes, values.back());
+  }
 }
 
 }  // namespace
 
 HostLoadMonitor::HostLoadMonitor(const std::filesystem::path& run_directory, std::uint32_t host_index,
                                  Duration scenario_time)
-    : table_(run_directory, "runner-" + std::to_string(host_index)),
+    : time_table_(run_directory, "runner-" + std::to_string(host_index)),
+      table_(run_directory, "runner-" + std::to_string(host_index)),
       host_index_(host_index),
       sample_time_(scenario_time) {}
 
 void HostLoadMonitor::sample_load(Duration scenario_time) {
   if (scenario_time < sample_time_ + kLoadSampleInterval) return;
-  const CpuTicks previous = std::exchange(ticks_, read_cpu_ticks());
-  const std::int64_t busy_count = ticks_.busy_count - previous.busy_count;
-  const std::int64_t steal_count = ticks_.steal_count - previous.steal_count;
+  const HostTimeRow previous = std::exchange(counters_, read_counters());
+  const HostTimeRow row{.host_index = host_index_,
+                        .start_time = std::exchange(sample_time_, scenario_time),
+                        .end_time = scenario_time,
+                        .user_s = counters_.user_s - previous.user_s,
+                        .kernel_s = counters_.kernel_s - previous.kernel_s,
+                        .disk_wait_s = counters_.disk_wait_s - previous.disk_wait_s,
+                        .steal_s = counters_.steal_s - previous.steal_s,
+                        .idle_s = counters_.idle_s - previous.idle_s,
+                        .sent_bytes = counters_.sent_bytes - previous.sent_bytes,
+                        .received_bytes = counters_.received_bytes - previous.received_bytes};
+  time_table_.append_row(row);
+  const double busy_s = row.user_s + row.kernel_s;
   table_.append_row({.host_index = host_index_,
-                     .start_time = std::exchange(sample_time_, scenario_time),
-                     .end_time = scenario_time,
-                     .idle_percent = compute_percent(ticks_.idle_count - previous.idle_count, busy_count + steal_count),
-                     .steal_percent = compute_percent(steal_count, busy_count)});
+                     .start_time = row.start_time,
+                     .end_time = row.end_time,
+                     .idle_percent = compute_share_percent(row.idle_s + row.disk_wait_s, busy_s + row.steal_s),
+                     .steal_percent = compute_share_percent(row.steal_s, busy_s)});
 }
 
-HostLoadMonitor::CpuTicks HostLoadMonitor::read_cpu_ticks() {
+HostTimeRow HostLoadMonitor::read_counters() {
   const CoreIds cores = get_thread_affinity();
   std::ifstream file("/proc/stat");
   std::string line;
   if (!std::getline(file, line)) throw std::runtime_error("cannot read /proc/stat");  // The sum of all cores.
-  CpuTicks ticks;
+  HostTimeRow counters;
+  const auto convert_ticks = [](std::int64_t count) {
+    return static_cast<double>(count) / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  };
   while (std::getline(file, line) && line.starts_with("cpu")) {
     std::array<std::int64_t, 9> values{};
     std::istringstream fields(line.substr(3));
     for (std::int64_t& value : values) fields >> value;
     const auto [core, user, nice, system, idle, io_wait, irq, soft_irq, steal] = values;
     if (!std::ranges::binary_search(cores, core)) continue;
-    ticks.busy_count += user + nice + system + irq + soft_irq;
-    ticks.idle_count += idle + io_wait;
-    ticks.steal_count += steal;
+    counters.user_s += convert_ticks(user + nice);
+    counters.kernel_s += convert_ticks(system + irq + soft_irq);
+    counters.disk_wait_s += convert_ticks(io_wait);
+    counters.steal_s += convert_ticks(steal);
+    counters.idle_s += convert_ticks(idle);
   }
-  return ticks;
+  read_network_counters(counters);
+  return counters;
 }
 
 }  // namespace vuora

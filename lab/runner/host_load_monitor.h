@@ -4,7 +4,8 @@
 
 namespace vuora {
 
-/// Writes the `host_load` table, from the kernel's counters for the cores on which the run may execute.
+/// Writes the `host_load` and `host_time` tables, from the kernel's counters for the cores on which the run may
+/// execute.
 class HostLoadMonitor {
  public:
   HostLoadMonitor(const std::filesystem::path& run_directory, std::uint32_t host_index, Duration scenario_time);
@@ -13,18 +14,14 @@ class HostLoadMonitor {
   void sample_load(Duration scenario_time);
 
  private:
-  struct CpuTicks {
-    std::int64_t busy_count = 0;
-    std::int64_t idle_count = 0;
-    std::int64_t steal_count = 0;
-  };
+  /// Returns the totals since the host started.
+  [[nodiscard]] static HostTimeRow read_counters();
 
-  [[nodiscard]] static CpuTicks read_cpu_ticks();
-
+  TableWriter<HostTimeRow> time_table_;
   TableWriter<HostLoadRow> table_;
   std::uint32_t host_index_;
   Duration sample_time_;
-  CpuTicks ticks_ = read_cpu_ticks();
+  HostTimeRow counters_ = read_counters();
 };
 
 }  // namespace vuora

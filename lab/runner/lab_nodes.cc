@@ -7,6 +7,7 @@
 
 #include "core/base/error.h"
 #include "endpoint/endpoint_loop.h"
+#include "lab/direct/direct_network.h"
 #include "lab/records/run_directory.h"
 #include "lab/records/start_time.h"
 #include "lab/records/table_writer.h"
@@ -31,16 +32,25 @@ Timestamp wait_for_start_time(const std::filesystem::path& run_directory, NodeId
   }
 }
 
-/// With several hosts, maps each advertised address to the local one that leads to the same gateway.
-std::map<std::string, std::string> build_address_overrides(const RunPlan& plan, Role role) {
-  std::map<std::string, std::string> overrides;
+DirectConfig create_direct_config(const EndpointNodeOptions& options, const RunPlan& plan, NodeId node) {
+  DirectConfig config{.role = options.role,
+                      .process_index = options.process_index,
+                      .run_directory = options.run_directory,
+                      .part_name = format_node_name(node),
+                      .process_count = static_cast<std::size_t>(std::ranges::count(
+                          plan.endpoint_processes, plan.relay.host_index, &EndpointProcessPlan::host_index)),
+                      .enable_gro = plan.relay.enable_gro,
+                      .is_loopback = plan.is_loopback,
+                      .is_tapped = plan.is_tapped,
+                      .handle_finish = [path = get_node_path(options.run_directory, node, kDoneFileExtension)] {
+                        write_text_file(path, "");
+                      }};
   for (const GatewayAddresses& gateway : plan.gateways) {
-    const PortRoute& port = plan.relay.gateways[gateway.gateway_id].ports[role];
-    const std::string local_address = format_address(port.relay_address.value_or(port.gateway_address));
-    const std::string& advertised_address = role == Role::client ? gateway.client_address : gateway.desktop_address;
-    if (advertised_address != local_address) overrides[advertised_address] = local_address;
+    const std::string& address = options.role == Role::client ? gateway.client_address : gateway.desktop_address;
+    config.routes.push_back(
+        {address, resolve_address(address), plan.relay.gateways[gateway.gateway_id].ports[options.role].is_modelled});
   }
-  return overrides;
+  return config;
 }
 
 }  // namespace
@@ -54,7 +64,7 @@ void run_relay_node(const std::filesystem::path& run_directory) {
 
   const Scenario scenario = load_run_scenario(run_directory);
   const RelayConfig config = read_run_plan(run_directory).relay;
-  Relay relay(scenario, config, read_key_file(get_key_path(run_directory)).front(), run_directory);
+  Relay relay(scenario, config, run_directory);
   relay.start_threads(wait_for_start_time(run_directory, {ProcessRole::relay, config.host_index}));
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);
@@ -70,10 +80,14 @@ void run_endpoint_node(const EndpointNodeOptions& options) {
   }
   const NodeId node{options.role == Role::client ? ProcessRole::client : ProcessRole::desktop, options.process_index};
   TableWriter<RigDelayRow> delay_table(options.run_directory, format_node_name(node));
-  std::unique_ptr<Workload> workload;  // Outlives the loop's endpoints.
+  std::unique_ptr<Workload> workload;  // This and the next outlive the loop's endpoints.
+  std::optional<DirectNetwork> network;
   EndpointLoop loop;
 
+  DirectConfig direct_config = create_direct_config(options, plan, node);
   const Timestamp start_time = wait_for_start_time(options.run_directory, node);
+  direct_config.start_time = start_time;
+  if (!plan.has_relay()) network.emplace(scenario, std::move(direct_config), loop);
   workload = create_workload(scenario,
                              {.role = options.role,
                               .process_index = options.process_index,
@@ -85,12 +99,18 @@ void run_endpoint_node(const EndpointNodeOptions& options) {
                               .gateways = plan.gateways},
                              loop.get_pool());
   const EndpointProcessPlan& process = plan.endpoint_processes[options.process_index];
-  ConnectionOptions link_options{.address_overrides = build_address_overrides(plan, options.role)};
+
   for (const SessionId session_id : process.session_ids) {
     const SessionPlan& session = scenario.sessions[session_id];
-    link_options.receive_buffer_bytes = scenario.groups[session.group_index].receive_buffer_bytes;
-    loop.add_endpoint([&](EndpointIo& io, Timestamp now) { return workload->create_endpoint(session, io, now); },
-                      link_options);
+    const auto create_endpoint = [&](EndpointIo& io, Timestamp now) {
+      return workload->create_endpoint(session, io, now);
+    };
+    if (network) {
+      network->add_endpoint(session, create_endpoint);
+    } else {
+      loop.add_endpoint(create_endpoint,
+                        {.receive_buffer_bytes = scenario.groups[session.group_index].receive_buffer_bytes});
+    }
   }
   loop.set_lateness_handler(kMinRigDelay, [&](Duration lateness, Timestamp now) {
     delay_table.append_row({node.role, node.index, now - start_time, lateness});

@@ -7,6 +7,8 @@
 namespace vuora {
 
 inline constexpr std::string_view kReadyFileExtension = ".ready";
+/// Without a relay, a desktop or client process creates this file once its sessions have closed.
+inline constexpr std::string_view kDoneFileExtension = ".done";
 
 /// Returns after SIGTERM.
 void run_relay_node(const std::filesystem::path& run_directory);
@@ -18,7 +20,7 @@ struct EndpointNodeOptions {
   std::uint32_t restart_count = 0;
 };
 
-/// Returns once the process's sessions have closed.
+/// Returns once the process's sessions have closed, or without a relay after SIGTERM.
 void run_endpoint_node(const EndpointNodeOptions& options);
 
 }  // namespace vuora

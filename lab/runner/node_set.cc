@@ -1,7 +1,7 @@
 #include "lab/runner/node_set.h"
 
 #include "lab/records/run_directory.h"
-#include "lab/relay/host_connection.h"
+#include "lab/runner/host_connection.h"
 
 namespace vuora {
 namespace {
@@ -66,7 +66,7 @@ void NodeSet::reap_nodes() {
     process_table_.append_row({id.role, id.index, exit->cpu_s, exit->max_rss_bytes});
     const bool was_killed = node.stop_signal == SIGKILL && WTERMSIG(exit->wait_status) == SIGKILL;
     const bool has_finished = exit->wait_status == 0 && (node.stop_signal != 0 || is_endpoint(id));
-    if (!was_killed && !has_finished) throw std::runtime_error(node.process->describe_failure());
+    if (!was_killed && !has_finished) handle_failure_(id, node.process->describe_failure());
     node.process.reset();
   }
 }

@@ -17,6 +17,16 @@ class NodeSet {
 
   /// Makes the nodes that start from now on compete for cores by role.
   void enable_priorities() { has_priorities_ = true; }
+  /// Makes reap_nodes pass a failed node and its description to `handle_failure`, in place of throwing.
+  void set_failure_handler(std::function<void(NodeId, const std::string&)> handle_failure) {
+    handle_failure_ = std::move(handle_failure);
+  }
+  /// Ends a node that does not respond. reap_nodes then takes it for failed.
+  void abort_node(NodeId id) {
+    stop_node(id, SIGKILL);
+    nodes_.at(id).stop_signal = 0;
+  }
+
   /// The node must not be running.
   void start_node(NodeId id);
   void wait_until_ready(NodeId id, const std::function<bool()>& is_ready);
@@ -49,6 +59,9 @@ class NodeSet {
   TableWriter<ProcessRow> process_table_;
   std::map<NodeId, Node> nodes_;
   bool has_priorities_ = false;
+  std::function<void(NodeId, const std::string&)> handle_failure_ = [](NodeId /*id*/, const std::string& text) {
+    throw std::runtime_error(text);
+  };
 };
 
 }  // namespace vuora

@@ -23,8 +23,14 @@ constexpr double kMaxBulkCoresPerThread = 1.35;
 constexpr double kRoleCount = 4;
 /// The heartbeats, echoes and checkpoints of a session that has a standby.
 constexpr double kFailoverEventHz = 50;
-/// With fewer, dividing a gateway's sessions by their standby would give uneven parts.
-constexpr std::uint32_t kMinStandbyCountPerHost = 4;
+/// Without the relay, a desktop or client costs this part of the estimate; see journal/direct-rig.md.
+constexpr double kDirectCostFraction = 0.5;
+/// A session takes up to 8 descriptors of a process while it changes gateways, and a usual limit is 20,000.
+constexpr std::size_t kMaxProcessSessionCount = 2'000;
+/// Without the relay, a late wake-up delays a frame, but changes no arrival time that a client measures.
+constexpr Duration kDirectWakeInterval = 500us;
+/// A virtual machine pays most for a wake-up, and the real network between hosts is no more precise than this.
+constexpr Duration kFleetWakeInterval = 1ms;
 /// Faster sessions stay on their gateway's host: they load the network between hosts more than they load a core.
 constexpr PayloadRate kMaxLightSessionRate = PayloadRate::from_mbps(2);
 /// Above this rate, dividing bursts into chunks of 1 ms takes over 3% of a host's CPU time.
@@ -47,20 +53,12 @@ PayloadRate compute_initial_rate(const Group& group) {
 /// Returns the cores that one session of the group needs in one role, during its busiest activity.
 double estimate_session_load(const Scenario& scenario, std::size_t group_index) {
   const Group& group = scenario.groups[group_index];
-  PayloadRate rate = compute_initial_rate(group);
-  PayloadBytes forced_size;
-  for (const Event& event : scenario.events) {
-    if (event.group_index != group_index) continue;
-    if (event.trace) rate = std::max(rate, compute_mean_rate(*event.trace, event.size_scale));
-    forced_size += event.keyframe_size;
-  }
-  if (group.adaptive) rate = std::min(rate, group.max_rate);
   const double frame_hz =
       group.trace ? static_cast<double>(group.trace->frames.size()) / to_seconds(group.trace->period) : 60;
   const double failover_hz = scenario.cluster.gateway_count > 1 ? kFailoverEventHz : 0;
   const double event_hz = frame_hz + failover_hz + group.cursor_hz + group.input_hz + (2 * group.audio_hz);
   return (event_hz * to_seconds(kCpuTimePerEvent)) +
-         (kCoresPerGbps * (rate + forced_size / scenario.duration).to_mbps() / 1'000);
+         (kCoresPerGbps * estimate_peak_rate(scenario, group_index).to_mbps() / 1'000);
 }
 
 /// On a host with spare cores, coalescing wake-ups only adds delay. On a full one it saves a quarter of the rig's CPU
@@ -90,27 +88,16 @@ bool is_killed(const Scenario& scenario, GatewayId gateway) {
   });
 }
 
-/// The hosts without a gateway form a grid. A session's primary selects the row and its standby the column, so each
-/// host uses few trunks, and no trunk carries a large part of a gateway's traffic.
-std::uint32_t choose_spare_index(std::span<const GatewayId> ranked_gateways, std::uint32_t spare_count,
-                                 std::vector<std::uint32_t>& link_counts) {
-  const std::size_t gateway_count = ranked_gateways.size();
-  auto row_count = static_cast<std::uint32_t>(std::sqrt(spare_count));
-  while (spare_count % row_count != 0 || gateway_count % row_count != 0) --row_count;
-  const std::uint32_t column_count = spare_count / row_count;
-  const std::uint32_t row = ranked_gateways[0] % row_count;
-  const bool has_many_standbys = gateway_count / column_count >= kMinStandbyCountPerHost;
-  return (row * column_count) + ((has_many_standbys ? ranked_gateways[1] : link_counts[row]++) % column_count);
-}
-
-std::uint32_t choose_session_host(const Scenario& scenario, const SessionPlan& session, std::uint32_t host_count,
-                                  bool is_heavy, std::vector<std::uint32_t>& link_counts) {
-  if (const auto& gateway = scenario.groups[session.group_index].gateway) return *gateway % host_count;
+/// Returns nothing for a session that belongs on a host without a gateway.
+std::optional<std::uint32_t> find_gateway_host(const Scenario& scenario, const SessionPlan& session,
+                                               std::uint32_t host_count, bool is_heavy) {
   const std::uint32_t gateway_count = scenario.cluster.gateway_count;
+  if (host_count >= 2 * gateway_count) return std::nullopt;
+  if (const auto& gateway = scenario.groups[session.group_index].gateway) return *gateway % host_count;
+  if (host_count > gateway_count && !is_heavy) return std::nullopt;
+  if (host_count == 1) return 0;
   const std::vector<GatewayId> gateways = rank_session_gateways(session.session_id, gateway_count);
   if (is_heavy) return gateways.front() % host_count;
-  if (host_count > gateway_count)
-    return gateway_count + choose_spare_index(gateways, host_count - gateway_count, link_counts);
   // A killed gateway's sessions run beside their successors, or all their keyframes would cross one network interface.
   const auto survivor = std::ranges::find_if_not(gateways, [&](GatewayId id) { return is_killed(scenario, id); });
   return (survivor == gateways.end() ? gateways.front() : *survivor) % host_count;
@@ -159,7 +146,7 @@ struct SessionSet {
   double load = 0;
 };
 
-/// Raises the relay's settings, which all hosts share, to what one host needs.
+/// Sets the relay's threads and timing for `load`.
 void adjust_relay(const Scenario& scenario, std::uint32_t host_index, const RigLoad& load, PayloadRate total_rate,
                   HostPlacement& placement) {
   const bool is_full = load.get_utilization() > 1;
@@ -175,66 +162,103 @@ void adjust_relay(const Scenario& scenario, std::uint32_t host_index, const RigL
   placement.delivers_whole_bursts |= is_full && total_rate > kMaxChunkedRatePerCore * load.host_core_count;
 }
 
+/// Divides `set` among `process_count` processes like `process`. The sessions of an access link stay together unless a
+/// relay models it.
+void add_processes(const Scenario& scenario, const SessionSet& set, const EndpointProcessPlan& process,
+                   std::size_t process_count, HostPlacement& placement) {
+  process_count =
+      std::max(process_count, (set.session_ids.size() + kMaxProcessSessionCount - 1) / kMaxProcessSessionCount);
+  std::vector<EndpointProcessPlan> processes(process_count, process);
+  std::size_t index = 0;
+  std::optional<std::size_t> link_index;
+  for (const SessionId session_id : set.session_ids) {
+    const std::optional<std::size_t> previous_link_index =
+        std::exchange(link_index, scenario.sessions[session_id].link_index);
+    if (previous_link_index && (placement.relay_thread_count > 0 || previous_link_index != link_index)) ++index;
+    processes[index % process_count].session_ids.push_back(session_id);
+  }
+  std::ranges::copy_if(processes, std::back_inserter(placement.endpoint_processes),
+                       [](const EndpointProcessPlan& item) { return !item.session_ids.empty(); });
+}
+
 /// `group_sessions` holds one host's sessions, by group.
-void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
+void add_host_processes(const Scenario& scenario, std::uint32_t host_index, std::uint32_t host_count,
                         const std::vector<std::vector<SessionId>>& group_sessions, std::uint32_t core_count,
                         HostPlacement& placement) {
+  const bool has_relay = placement.relay_thread_count > 0;
   std::vector<double> group_loads;
   RigLoad load{.host_core_count = core_count};
   PayloadRate total_rate;
   for (const std::vector<SessionId>& sessions : group_sessions) {
     total_rate =
         total_rate + compute_initial_rate(scenario.groups[group_loads.size()]) * static_cast<double>(sessions.size());
-    group_loads.push_back(static_cast<double>(sessions.size()) * estimate_session_load(scenario, group_loads.size()));
+    group_loads.push_back(static_cast<double>(sessions.size()) * estimate_session_load(scenario, group_loads.size()) *
+                          (has_relay ? 1 : kDirectCostFraction));
     load.total_cores += group_loads.back();
   }
-  adjust_relay(scenario, host_index, load, total_rate, placement);
+  if (has_relay) adjust_relay(scenario, host_index, load, total_rate, placement);
 
-  std::map<std::optional<std::size_t>, SessionSet> sets;  // By EndpointProcessPlan::group_index.
+  // By EndpointProcessPlan::group_index, and by whether the sessions are heavy.
+  std::map<std::pair<std::optional<std::size_t>, bool>, SessionSet> sets;
   for (std::size_t index = 0; index < group_sessions.size(); ++index) {
-    const bool is_shared = load.get_utilization() > 1 && !needs_own_processes(scenario, index);
-    SessionSet& set = sets[is_shared ? std::nullopt : std::optional(index)];
+    const bool is_shared = (!has_relay || load.get_utilization() > 1) && !needs_own_processes(scenario, index);
+    const bool is_heavy =
+        !(is_shared && has_relay) && compute_initial_rate(scenario.groups[index]) > kMaxLightSessionRate;
+    SessionSet& set = sets[{is_shared ? std::nullopt : std::optional(index), is_heavy}];
     std::ranges::copy(group_sessions[index], std::back_inserter(set.session_ids));
     set.load += group_loads[index];
   }
-  for (const auto& [group_index, set] : sets) {
-    const bool is_heavy = group_index && compute_initial_rate(scenario.groups[*group_index]) > kMaxLightSessionRate;
-    const double thread_load = is_heavy ? load.get_bulk_thread_load() : load.get_light_thread_load();
-    const Duration wake_interval =
+  for (const auto& [key, set] : sets) {
+    const auto& [group_index, is_heavy] = key;
+    const double thread_load = is_heavy && has_relay ? load.get_bulk_thread_load() : load.get_light_thread_load();
+    Duration wake_interval =
         std::chrono::round<Duration>(choose_wake_interval(load.get_utilization(), load.get_max_thread_count()) *
                                      thread_load / load.get_light_thread_load());
-    const std::size_t process_count =
-        std::min(static_cast<std::size_t>(load.count_threads(set.load, thread_load)), set.session_ids.size());
-    const std::size_t first_index = placement.endpoint_processes.size();
-    placement.endpoint_processes.resize(first_index + process_count, {host_index, group_index, {}, wake_interval});
-    for (std::size_t index = 0; index < set.session_ids.size(); ++index) {
-      placement.endpoint_processes[first_index + (index % process_count)].session_ids.push_back(set.session_ids[index]);
-    }
+    if (!has_relay) wake_interval = host_count > 1 ? kFleetWakeInterval : kDirectWakeInterval;
+    add_processes(scenario, set, {host_index, group_index, {}, wake_interval},
+                  static_cast<std::size_t>(load.count_threads(set.load, thread_load)), placement);
   }
 }
 
 }  // namespace
 
-HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_count, std::uint32_t core_count) {
-  HostPlacement placement;
+PayloadRate estimate_peak_rate(const Scenario& scenario, std::size_t group_index) {
+  const Group& group = scenario.groups[group_index];
+  PayloadRate rate = compute_initial_rate(group);
+  PayloadBytes forced_size;
+  for (const Event& event : scenario.events) {
+    if (event.group_index != group_index) continue;
+    if (event.trace) rate = std::max(rate, compute_mean_rate(*event.trace, event.size_scale));
+    forced_size += event.keyframe_size;
+  }
+  if (group.adaptive) rate = std::min(rate, group.max_rate);
+  return rate + forced_size / scenario.duration;
+}
+
+HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_count, std::uint32_t core_count,
+                                NetworkMode mode) {
+  HostPlacement placement{.relay_thread_count = mode == NetworkMode::relay ? 1U : 0U};
   for (GatewayId gateway = 0; gateway < scenario.cluster.gateway_count; ++gateway) {
     placement.gateway_hosts.push_back(get_gateway_host(gateway, host_count));
   }
   std::vector<PayloadRate> group_rates(scenario.groups.size());
   std::ranges::transform(scenario.groups, group_rates.begin(), compute_initial_rate);
   std::vector sessions_by_host(host_count, std::vector<std::vector<SessionId>>(scenario.groups.size()));
-  std::vector<std::uint32_t> link_counts(host_count);  // By row of the spare hosts.
+  std::size_t spare_link_count = 0;
   std::vector<std::uint32_t> link_hosts;  // A shared access link is modelled on the host of its first session.
   for (const SessionPlan& session : scenario.sessions) {
     if (session.link_index == link_hosts.size()) {
       const bool is_heavy = group_rates[session.group_index] > kMaxLightSessionRate;
-      link_hosts.push_back(choose_session_host(scenario, session, host_count, is_heavy, link_counts));
+      const std::optional<std::uint32_t> host_index = find_gateway_host(scenario, session, host_count, is_heavy);
+      const std::uint32_t gateway_count = scenario.cluster.gateway_count;
+      link_hosts.push_back(host_index ? *host_index
+                                      : gateway_count + (spare_link_count++ % (host_count - gateway_count)));
     }
     placement.session_hosts.push_back(link_hosts.at(session.link_index));
     sessions_by_host[placement.session_hosts.back()][session.group_index].push_back(session.session_id);
   }
   for (std::uint32_t host_index = 0; host_index < host_count; ++host_index) {
-    add_host_processes(scenario, host_index, sessions_by_host[host_index], core_count, placement);
+    add_host_processes(scenario, host_index, host_count, sessions_by_host[host_index], core_count, placement);
   }
   return placement;
 }

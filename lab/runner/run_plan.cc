@@ -11,8 +11,6 @@
 
 namespace vuora {
 
-BOOST_DESCRIBE_ENUM(IpVersion, v4, v6)
-
 namespace {
 
 std::filesystem::path get_plan_path(const std::filesystem::path& run_directory) {

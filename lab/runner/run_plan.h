@@ -8,6 +8,8 @@
 
 namespace vuora {
 
+BOOST_DESCRIBE_ENUM(IpVersion, v4, v6)
+
 /// The sessions of one desktop process, and of the client process with the same index.
 struct EndpointProcessPlan {
   std::uint32_t host_index = 0;
@@ -21,6 +23,10 @@ struct RunPlan {
   RelayConfig relay;
   std::vector<GatewayAddresses> gateways;               // As advertised.
   std::vector<EndpointProcessPlan> endpoint_processes;  // Of all hosts.
+  bool is_loopback = true;                              // Whether all hosts are this machine.
+  bool is_tapped = false;  // Whether a WireTap on each gateway's host counts its datagrams.
+
+  [[nodiscard]] bool has_relay() const { return relay.thread_count > 0; }
 };
 
 struct NodeId {

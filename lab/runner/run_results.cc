@@ -20,15 +20,22 @@ std::vector<std::filesystem::path> list_data_directories(const std::filesystem::
   return directories;
 }
 
-void write_ledger_table(const std::filesystem::path& run_directory, std::uint32_t gateway_count,
-                        const std::vector<std::string>& archives) {
-  LedgerContents contents =
-      read_stopped_ledgers({.data_directories = list_data_directories(run_directory, gateway_count)});
-  for (const std::string& archive : archives) {
-    for (const auto& [key, history] : read_stopped_ledgers({.archive = archive})) {
-      for (const auto& [minute, entry] : history.get_entries()) contents[key].add_entry(entry);
-    }
+void write_ledger_table(HostGroup& hosts, const std::filesystem::path& run_directory, std::uint32_t gateway_count,
+                        const std::string& archive) {
+  std::vector<std::filesystem::path> directories = list_data_directories(run_directory, gateway_count);
+  std::erase_if(directories, [](const std::filesystem::path& directory) { return !exists(directory); });
+  LedgerContents contents = read_stopped_ledgers({.data_directories = directories});
+  if (!archive.empty()) {
+    for (const auto& [key, history] : read_stopped_ledgers({.archive = archive})) contents[key].add_history(history);
   }
+  std::vector<LedgerEntry> entries;
+  for (const auto& [key, history] : contents) {
+    for (const auto& [minute, entry] : history.get_entries()) entries.push_back(entry);
+  }
+  for (const std::vector<LedgerEntry>& host_entries : hosts.gather_values(entries)) {
+    for (const LedgerEntry& entry : host_entries) contents[entry.get_key()].add_entry(entry);
+  }
+  if (!hosts.is_first_host()) return;
   TableWriter<LedgerRow> table(run_directory, "runner");
   for (const LedgerRow& row : build_ledger_rows(contents)) table.append_row(row);
 }

@@ -10,9 +10,9 @@ namespace vuora {
 [[nodiscard]] std::vector<std::filesystem::path> list_data_directories(const std::filesystem::path& run_directory,
                                                                        std::uint32_t gateway_count);
 
-/// Reads the ledger back from the gateways' data directories and from `archives`.
-void write_ledger_table(const std::filesystem::path& run_directory, std::uint32_t gateway_count,
-                        const std::vector<std::string>& archives);
+/// Each host reads its gateways' data directories, and `archive` if it is not empty. The first writes the table.
+void write_ledger_table(HostGroup& hosts, const std::filesystem::path& run_directory, std::uint32_t gateway_count,
+                        const std::string& archive);
 
 /// Writes logs/clocks.csv from each host's offset before and after the run, and prints the largest error.
 void report_clock_error(const std::filesystem::path& run_directory, const std::vector<HostClockOffset>& start_offsets,

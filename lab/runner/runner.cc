@@ -7,6 +7,8 @@
 #include "core/base/error.h"
 #include "gateway/admin/admin_client.h"
 #include "lab/check/check.h"
+#include "lab/direct/arrival_log.h"
+#include "lab/direct/wire_tap.h"
 #include "lab/process/memory_reserve.h"
 #include "lab/records/placement_rows.h"
 #include "lab/records/run_directory.h"
@@ -17,10 +19,12 @@
 #include "lab/runner/gateway_files.h"
 #include "lab/runner/host_load_monitor.h"
 #include "lab/runner/lab_nodes.h"
+#include "lab/runner/network_mode.h"
 #include "lab/runner/run_results.h"
 #include "lab/runner/service_supervisor.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
+#include "platform/io/file.h"
 #include "platform/io/key_file.h"
 #include "platform/io/process_settings.h"
 
@@ -44,6 +48,13 @@ struct HostSettings {
   std::vector<std::string> checksums;  // Of the scenario, and of its traces and clips.
   std::vector<std::string> hosts;
   std::uint32_t core_count = 1;  // The first host's applies.
+};
+
+/// What the host with the external services tells the others.
+struct SharedServices {
+  std::vector<std::string> etcd_urls;
+  std::string postgres_address;
+  std::string password_file;  // Its content.
 };
 
 std::uint32_t count_hosts(const RunOptions& options) { return std::max<std::size_t>(options.hosts.size(), 1); }
@@ -80,11 +91,13 @@ class Run {
   void execute_phases() {
     create_plan();
     start_services();
+    start_tap();
     start_nodes();
     const MemoryReserve memory_reserve(options_.enable_prefault ? estimate_memory_growth() : 0);
     TableWriter<HostSettingsRow>(directory_, fmt::format("runner-{}", options_.host_index))
         .append_row({options_.host_index, plan_.run.relay.delivers_whole_bursts, memory_reserve.get_size()});
     hosts_.wait_for_hosts();
+    if (!service_addresses_.etcd_urls.empty()) std::this_thread::sleep_for(kDirectorySettleDelay);
     const HostClockOffset start_offset = hosts_.measure_clock_offset();
     hosts_.wait_for_hosts();
     apply_events(hosts_.exchange_values(get_monotonic_time() + kStartDelay).front() + start_offset.offset);
@@ -95,11 +108,8 @@ class Run {
  private:
   [[nodiscard]] std::uint32_t get_host_count() const { return count_hosts(options_); }
 
-  [[nodiscard]] std::string get_archive(std::uint32_t host_index) const {
-    if (!services_.empty()) return services_.at(Service::archive).get_urls().front();
-    const std::string suffix = host_index == 0 ? "" : fmt::format("-{}", host_index);
-    return directory_ / kNodesDirectoryName / fmt::format("archive{}.sqlite", suffix);
-  }
+  /// The last host has the least other work, if it has no gateway.
+  [[nodiscard]] bool is_service_host() const { return options_.host_index + 1 == get_host_count(); }
 
   void create_plan() {
     HostSettings local{.hosts = options_.hosts, .core_count = static_cast<std::uint32_t>(count_available_cores())};
@@ -114,22 +124,51 @@ class Run {
       throw InputError(fmt::format(
           "host {}: the traces, the clips, the scenario and --hosts must be the same as on host 0", host_index));
     }
-    plan_ = plan_addresses(scenario_, options_, compute_placement(scenario_, get_host_count(), first.core_count),
-                           ports_, hosts_);
+    plan_ = plan_addresses(
+        scenario_, options_,
+        compute_placement(scenario_, get_host_count(), first.core_count, choose_network_mode(scenario_, options_)),
+        ports_, hosts_);
     if (plan_.run.relay.has_priority) nodes_.enable_priorities();
     write_run_plan(directory_, plan_.run);
     if (hosts_.is_first_host()) write_placement_tables(directory_, plan_.run);
   }
 
   void start_services() {
-    if (scenario_.cluster.services != ServiceMode::external) return;
-    fmt::print(stderr, "Starting etcd and PostgreSQL\n");
-    for (const Service kind : kEnumValues<Service>) services_.try_emplace(kind, scenario_, kind, directory_, ports_);
-    while (!check_processes()) std::this_thread::sleep_for(kPollInterval);
+    if (scenario_.cluster.services != ServiceMode::external && get_host_count() == 1) {
+      service_addresses_.archive = directory_ / kNodesDirectoryName / "archive.sqlite";
+      return;
+    }
+    const fs::path password_file = directory_ / kNodesDirectoryName / "pgpass";
+    SharedServices shared;
+    if (is_service_host()) {
+      fmt::print(stderr, "Starting etcd and PostgreSQL\n");
+      const auto public_host = is_one_machine(options_) ? std::nullopt : std::optional(options_.hosts.back());
+      for (const Service kind : kEnumValues<Service>)
+        services_.try_emplace(kind, scenario_, kind, directory_, public_host, ports_);
+      while (!check_processes()) std::this_thread::sleep_for(kPollInterval);
+      const std::string_view url = services_.at(Service::archive).get_urls().front();
+      const std::string_view address = url.substr(url.find('@') + 1);
+      shared = {services_.at(Service::directory).get_urls(), std::string(address.substr(0, address.find('/'))),
+                read_file(password_file)};
+    }
+    shared = hosts_.exchange_values(shared).back();
+    if (!is_service_host()) write_file_atomically(password_file, shared.password_file);
+    service_addresses_ = {format_postgres_url(shared.postgres_address, password_file), shared.etcd_urls};
+  }
+
+  void start_tap() {
+    WireTap::Config config{directory_, options_.host_index, scenario_.sessions.size()};
+    for (GatewayId gateway = 0; gateway < scenario_.cluster.gateway_count; ++gateway) {
+      const GatewayRoute& route = plan_.run.relay.gateways[gateway];
+      if (route.host_index == options_.host_index)
+        config.gateways_by_port[route.ports[Role::client].gateway_address.port] = gateway;
+    }
+    if (plan_.run.is_tapped && !config.gateways_by_port.empty()) tap_.emplace(std::move(config));
   }
 
   [[nodiscard]] std::vector<NodeId> list_local_nodes() const {
-    std::vector<NodeId> ids{{ProcessRole::relay, options_.host_index}};
+    std::vector<NodeId> ids;
+    if (plan_.run.has_relay()) ids.push_back({ProcessRole::relay, options_.host_index});
     for (GatewayId gateway = 0; gateway < scenario_.cluster.gateway_count; ++gateway) {
       if (plan_.run.relay.gateways[gateway].host_index != options_.host_index) continue;
       ids.push_back({ProcessRole::gateway, gateway});
@@ -152,17 +191,14 @@ class Run {
     const std::vector<NodeId> ids = list_local_nodes();
     fmt::print(stderr, "Starting {} processes; logs are in {}\n", ids.size(),
                (directory_ / kLogsDirectoryName).string());
-    ServiceAddresses services{.archive = get_archive(options_.host_index)};
-    if (!services_.empty()) services.etcd_urls = services_.at(Service::directory).get_urls();
     for (const NodeId id : ids) {
       if (id.role == ProcessRole::gateway) {
         const ScopedAffinity affinity(cores_.gateway_cores.at(id.index));  // It decides the default thread count.
-        write_gateway_config(directory_, scenario_.cluster, plan_, services, id.index);
+        write_gateway_config(directory_, scenario_.cluster, plan_, service_addresses_, id.index);
       }
       nodes_.start_node(id);
     }
     for (const NodeId id : ids) nodes_.wait_until_ready(id, [&] { return is_node_ready(id); });
-    if (!services_.empty()) std::this_thread::sleep_for(kDirectorySettleDelay);
   }
 
   [[nodiscard]] bool is_node_ready(NodeId id) const {
@@ -178,6 +214,14 @@ class Run {
 
   void apply_events(Timestamp start_time) {
     publish_start_time(directory_, start_time);
+    if (tap_) tap_->start_recording(start_time);
+    if (get_host_count() > 1) {
+      nodes_.set_failure_handler([this, start_time](NodeId id, const std::string& description) {
+        fmt::print(stderr, "The run continues, but {}\n", description);
+        TableWriter<ProcessFailureRow>(directory_, format_node_name(id))
+            .append_row({id.role, id.index, options_.host_index, get_monotonic_time() - start_time});
+      });
+    }
     ProcessFaultInjector injector(scenario_, plan_.run, nodes_, directory_, start_time);
     HostLoadMonitor load_monitor(directory_, options_.host_index, get_monotonic_time() - start_time);
     const bool is_terminal = ::isatty(STDERR_FILENO) == 1;
@@ -197,42 +241,55 @@ class Run {
     }
   }
 
-  /// The order lets every ledger record close, and lets the relay count every datagram.
+  /// The order lets every ledger record close, and lets the rig count every datagram.
   void stop_nodes() {
     fmt::print(stderr, "Stopping the nodes and reading the ledger\n");
-    wait_for_exits(ProcessRole::desktop);
-    wait_for_exits(ProcessRole::client);
-    for (const ProcessRole role : {ProcessRole::gateway, ProcessRole::relay}) {
-      hosts_.wait_for_hosts();
-      for (const NodeId id : nodes_.get_running_nodes(role)) {
-        nodes_.stop_node(id, SIGTERM);
-        if (role == ProcessRole::gateway) nodes_.stop_node(id, SIGINT);  // A second signal skips the drain.
-      }
-      wait_for_exits(role);
+    for (const ProcessRole role : {ProcessRole::desktop, ProcessRole::client}) {
+      wait_for_nodes(role, [this](NodeId id) { return fs::exists(get_node_path(directory_, id, kDoneFileExtension)); });
     }
+    hosts_.wait_for_hosts();
+    stop_nodes(ProcessRole::gateway);
+    hosts_.wait_for_hosts();
+    for (const ProcessRole role : {ProcessRole::relay, ProcessRole::desktop, ProcessRole::client}) stop_nodes(role);
+    if (tap_) tap_->stop_recording();
+    tap_.reset();
     cleanup_.reset();
   }
 
-  void wait_for_exits(ProcessRole role) {
+  void stop_nodes(ProcessRole role) {
+    for (const NodeId id : nodes_.get_running_nodes(role)) {
+      nodes_.stop_node(id, SIGTERM);
+      if (role == ProcessRole::gateway) nodes_.stop_node(id, SIGINT);  // A second signal skips the drain.
+    }
+    wait_for_nodes(role, [](NodeId /*id*/) { return false; });
+  }
+
+  /// Waits until each node of `role` has exited or is done.
+  void wait_for_nodes(ProcessRole role, const std::function<bool(NodeId)>& is_done) {
     const Timestamp deadline = get_monotonic_time() + kExitTimeout;
-    while (!check_processes() || !nodes_.get_running_nodes(role).empty()) {
-      if (const auto ids = nodes_.get_running_nodes(role); !ids.empty() && get_monotonic_time() > deadline) {
-        throw std::runtime_error(
-            fmt::format("{} did not exit within {} s", format_node_name(ids.front()), to_seconds(kExitTimeout)));
+    for (;; std::this_thread::sleep_for(kPollInterval)) {
+      const bool are_services_running = check_processes();
+      std::vector<NodeId> ids = nodes_.get_running_nodes(role);
+      std::erase_if(ids, is_done);
+      if (ids.empty() && are_services_running) return;
+      if (get_monotonic_time() < deadline) continue;
+      for (const NodeId id : ids) {
+        fmt::print(stderr, "{} did not stop within {} s\n", format_node_name(id), to_seconds(kExitTimeout));
+        nodes_.abort_node(id);
       }
-      std::this_thread::sleep_for(kPollInterval);
     }
   }
 
   void collect_results(HostClockOffset start_offset) {
     const std::vector<HostClockOffset> start_offsets = hosts_.exchange_values(start_offset);
     const std::vector<HostClockOffset> end_offsets = hosts_.exchange_values(hosts_.measure_clock_offset());
+    write_ledger_table(hosts_, directory_, scenario_.cluster.gateway_count,
+                       is_service_host() ? service_addresses_.archive : "");
+    services_.clear();
     gather_run_files(hosts_, directory_);
     if (!hosts_.is_first_host()) return;
     if (get_host_count() > 1) report_clock_error(directory_, start_offsets, end_offsets);
-    std::vector<std::string> archives;
-    while (archives.size() < get_host_count()) archives.push_back(get_archive(archives.size()));
-    write_ledger_table(directory_, scenario_.cluster.gateway_count, archives);
+    if (plan_.run.is_tapped) record_host_network_losses(directory_);
   }
 
   const RunOptions& options_;
@@ -244,6 +301,8 @@ class Run {
   PortAllocator ports_;
   AddressPlan plan_;
   std::map<Service, ServiceSupervisor> services_;
+  ServiceAddresses service_addresses_;
+  std::optional<WireTap> tap_;
   NodeSet nodes_;
 };
 
@@ -252,9 +311,7 @@ void validate_hosts(const RunOptions& options) {
     throw InputError(fmt::format("--host-index must be under the number of --hosts, {}, got {}", options.hosts.size(),
                                  options.host_index));
   }
-  if (options.hosts.size() > 1 && load_scenario(options.scenario_path).cluster.services == ServiceMode::external) {
-    throw InputError(R"(cluster.services must be "embedded" in a run on several --hosts)");
-  }
+  std::ignore = choose_network_mode(load_scenario(options.scenario_path), options);
 }
 
 }  // namespace

@@ -1,14 +1,21 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "core/base/enum.h"
+
 namespace vuora {
+
+/// Where the network model runs: in a relay process, or in the desktops' and clients' own processes.
+VUORA_ENUM(NetworkMode, relay, direct);
 
 struct RunOptions {
   std::filesystem::path scenario_path;
   std::filesystem::path output_directory;
+  std::optional<NetworkMode> network_mode;  // By default, that of choose_network_mode.
   /// Off, the kernel segments each of the gateway's bursts, as for a network card with no UDP segmentation. That
   /// multiplies the relay's cost too, so turn it off only to measure the gateway; see journal/test-rig.md.
   bool enable_relay_gro = true;

@@ -19,10 +19,14 @@ std::unique_ptr<ExternalService> create_service(Service kind, const ServiceDirec
 }
 
 ServiceSupervisor::ServiceSupervisor(const Scenario& scenario, Service kind, std::filesystem::path run_directory,
-                                     PortAllocator& ports)
+                                     const std::optional<std::string>& public_host, PortAllocator& ports)
     : scenario_(scenario), kind_(kind), run_directory_(std::move(run_directory)) {
-  auto service =
-      create_service(kind, {run_directory_ / kNodesDirectoryName, run_directory_ / kLogsDirectoryName}, ports);
+  auto service = create_service(kind,
+                                {.data_directory = run_directory_ / kNodesDirectoryName,
+                                 .log_directory = run_directory_ / kLogsDirectoryName,
+                                 .public_host = public_host,
+                                 .client_count = scenario.cluster.gateway_count},
+                                ports);
   urls_ = service->get_urls();
   std::packaged_task<void(std::stop_token)> task(
       [this, service = std::move(service)](const std::stop_token& stop_token) { run_service(stop_token, *service); });

@@ -14,8 +14,9 @@ namespace vuora {
 /// Runs one external service and applies its `stop_service` events. A start takes seconds, so it has its own thread.
 class ServiceSupervisor {
  public:
-  /// `scenario` and `ports` must outlive the supervisor.
-  ServiceSupervisor(const Scenario& scenario, Service kind, std::filesystem::path run_directory, PortAllocator& ports);
+  /// `scenario` and `ports` must outlive the supervisor. See ServiceDirectories for `public_host`.
+  ServiceSupervisor(const Scenario& scenario, Service kind, std::filesystem::path run_directory,
+                    const std::optional<std::string>& public_host, PortAllocator& ports);
 
   [[nodiscard]] const std::vector<std::string>& get_urls() const { return urls_; }
   /// Returns whether the service is running. Throws if it has failed.

@@ -4,7 +4,6 @@ import collections
 import contextlib
 import os
 import signal
-import socket
 from pathlib import Path
 
 import pytest
@@ -12,6 +11,7 @@ import pytest
 from lab import run_vuora, wait_until
 
 SECOND_NS = 10**9
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs CAP_NET_RAW")
 
 
 def format_group(name, keys="", session_count=2):
@@ -117,7 +117,8 @@ events = [{at_s = 3, action = "kill_gateway", gateway = 0}, {at_s = 5, action = 
         assert find_last_gateways(run, after_s=3) == dict.fromkeys(range(8), 1)
 
 
-def test_sessions_survive_every_action(run_scenario):
+@pytest.mark.parametrize("network", ["relay", pytest.param("direct", marks=needs_root)])
+def test_sessions_survive_every_action(run_scenario, network):
     run = run_scenario(
         """
 duration_s = 10
@@ -136,22 +137,25 @@ events = [
   {at_s = 6, action = "partition", gateway = 1, side = "all", direction = "both", duration_s = 0.2},
   {at_s = 7, action = "drain_gateway", gateway = 1},
 ]"""
-        + format_group("a", "gateway = 0")
+        + format_group("a", "gateway = 0"),
+        f"--network={network}",
     )
     events = {row["action"]: row["time_ns"] for row in run.read_table("events")}
     assert len(events) == 12
     assert find_last_gateways(run, after_s=8) == {0: 0, 1: 0}
     start_counts = collections.Counter(row["role"] for row in run.read_table("processes"))
-    assert start_counts == {"gateway": 3, "relay": 1, "desktop": 2, "client": 2}
+    assert start_counts == {"gateway": 3, "relay" if network == "relay" else "tap": 1, "desktop": 2, "client": 2}
     for action, table in (("pause_gateway", "wire"), ("pause_clients", "outcomes")):
         offsets_ns = [row["time_ns"] - events[action] for row in run.read_table(table) if row["gateway"] == 0]
         assert not [offset for offset in offsets_ns if 0.15 * SECOND_NS < offset < 0.3 * SECOND_NS]
 
 
-def test_silent_kill_is_detected_only_by_timeout(run_scenario, host_stalls):
+@pytest.mark.parametrize("network", ["relay", "direct"])
+def test_silent_kill_is_detected_only_by_timeout(run_scenario, host_stalls, network):
     run = run_scenario(
         "duration_s = 5\ncluster.gateway_count = 2\n"
-        "events = [{at_s = 2, action = 'kill_gateway', gateway = 0, silent = true}]" + format_group("a", "gateway = 0")
+        "events = [{at_s = 2, action = 'kill_gateway', gateway = 0, silent = true}]" + format_group("a", "gateway = 0"),
+        f"--network={network}",
     )
     assert find_last_gateways(run, after_s=2) == {0: 1, 1: 1}
     start_time, _ = run.get_interval()
@@ -202,46 +206,21 @@ events = [
     assert not find_processes(run)
 
 
-def create_host_options(tmp_path, host_count):
-    key_file = tmp_path / "cluster.key"
-    key_file.write_text(f"1 {os.urandom(32).hex()}\n")
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
-    return ["--hosts=" + ",".join(["127.0.0.1"] * host_count), f"--port={port}", f"--key-file={key_file}"]
-
-
-def test_every_host_refuses_a_trace_that_differs(start_scenario, tmp_path):
-    options = create_host_options(tmp_path, 2)
-    parts = []
-    for index in range(2):
-        (trace := tmp_path / f"host-{index}/trace.csv").parent.mkdir()
-        trace.write_text(f"timestamp_us,size_bytes,keyframe\n0,{1000 + index},1\n")
-        text = f"duration_s = 1\ngroups = [{{ name = 'a', session_count = 2, trace = '{trace}' }}]"
-        parts.append(start_scenario(text, *options, f"--host-index={index}"))
-
-    for part in parts:
-        assert part.wait_for_exit() == 2
-        assert "host 1: the traces" in part.output
-
-
 @pytest.mark.sanitizer
-def test_first_host_checks_the_parts_of_all_hosts(start_scenario, tmp_path):
-    text = "duration_s = 5\ncluster.gateway_count = 3\nevents = [{at_s = 2, action = 'drain_gateway', gateway = 1}]"
-    text += format_group("moved", "gateway = 1", 4) + format_group("office", "link.sessions_per_link = 4", 4)
-    options = create_host_options(tmp_path, 3)
-    first, *others = [start_scenario(text, *options, f"--host-index={index}") for index in range(3)]
+def test_clients_count_every_datagram_without_a_relay(run_scenario):
+    run = run_scenario(
+        "duration_s = 5\ncluster.gateway_count = 2\n"
+        "events = [{at_s = 2, action = 'partition', gateway = 0, duration_s = 1.5}]"
+        + format_group("lossy", "gateway = 0\nlink = {loss_percent = 5, duplicate_percent = 5, reorder_percent = 5}", 6),
+        "--network=direct",
+    )
+    assert_ledger_equals_wire(run)
+    assert {"random_loss", "partition"} <= {row["cause"] for row in run.read_table("relay_drops")}
+    assert {row["role"] for row in run.read_table("processes")} == {"gateway", "desktop", "client"}
+    assert {row["session_id"] for row in run.read_table("outcomes") if row["gateway"] == 1} == set(range(6))
 
-    first.wait_for_results()
-    assert [part.wait_for_exit() for part in others] == [0, 0]
-    assert "Clock error: at most" in first.output
-    last_gateways = find_last_gateways(first, after_s=3.5)
-    assert len(last_gateways) == 8
-    assert set(last_gateways.values()) == {0, 2}
-    assert_ledger_equals_wire(first)
 
-    # A later run recognizes and removes every file of this one.
-    scenario = first.output_directory.parent / "short.toml"
-    scenario.write_text("duration_s = 1" + format_group("office", "", 1))
-    run_vuora("simulate", scenario, "--output", first.output_directory)
-    names = {path.name for path in first.output_directory.iterdir()}
-    assert names == {"vuora-run.toml", "inputs", "tables", "summary.json"}
+def test_direct_network_refuses_what_only_the_relay_models(start_scenario):
+    run = start_scenario("duration_s = 1" + format_group("a", "link.block_udp = true"), "--network=direct")
+    assert run.wait_for_exit() == 2
+    assert "block_udp needs --network relay" in run.output

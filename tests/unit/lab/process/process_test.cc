@@ -55,7 +55,7 @@ TEST(SocketBlackholeTest, PeerLearnsOfKillOnlyWhenBlackholeEnds) {
     const ChildProcess child({.arguments = {"sleep", "1000"},
                               .log_path = directory.get_path() / "child.log",
                               .inherited_descriptor = connection.get()});
-    blackhole.emplace(child.get_process_id(), address.port);
+    blackhole.emplace(child.get_process_id(), std::vector{address.port});
   }
   ASSERT_EQ(::send(peer.get(), "x", 1, MSG_NOSIGNAL), 1);
   EXPECT_FALSE(wait_for_socket(peer.get(), POLLIN, get_monotonic_time() + 100ms));

@@ -1,4 +1,4 @@
-#include "lab/relay/host_connection.h"
+#include "lab/runner/host_connection.h"
 
 #include <fmt/core.h>
 
