@@ -26,8 +26,8 @@ constexpr Duration kExhaustedDialPollInterval = 100ms;
 constexpr Duration kDialStallTimeout = 1800ms;
 /// Allows for two retransmissions of the ClientHello.
 constexpr Duration kHandshakeStallTimeout = 1s;
-/// One address's refusal waits this long for the TCP handshake of the last address, which covers one lost SYN.
-constexpr Duration kRefusalReportDelay = 1300ms;
+/// One address's rejection waits this long for the TCP handshake of the last address, which covers one lost SYN.
+constexpr Duration kRejectionReportDelay = 1300ms;
 /// Longer than any outage that a connection survives.
 constexpr Duration kKeepaliveTimeout = 13s;
 
@@ -55,10 +55,11 @@ struct ConnectionAttempt {
 
 class Dial : public std::enable_shared_from_this<Dial> {
  public:
-  Dial(asio::io_context& context, const ConnectionOptions& options, Token token, bool uses_min_segment_size,
-       DialObserver& observer)
+  Dial(asio::io_context& context, const ConnectionOptions& options, Token token, DialRequest request,
+       bool uses_min_segment_size, DialObserver& observer)
       : options_(options),
         token_(std::move(token)),
+        request_(request),
         uses_min_segment_size_(uses_min_segment_size),
         observer_(observer),
         timer_(context) {}
@@ -93,13 +94,13 @@ class Dial : public std::enable_shared_from_this<Dial> {
     while (std::optional<SocketAddress> address = race_.poll_address(host, now)) {
       address->port = next_hop.port;
       start_attempt(*address);
-      refusal_report_time_ = now + kRefusalReportDelay;
+      rejection_report_time_ = now + kRejectionReportDelay;
     }
     const bool has_connected = std::ranges::any_of(
         attempts_, [](const ConnectionAttempt& attempt) { return attempt.step != Step::tcp_connect; });
     if (race_.is_exhausted(host) &&
-        (attempts_.empty() || (refusal_ && now >= refusal_report_time_ && !has_connected))) {
-      observer_.handle_dial_failure(refusal_.value_or(get_current_error()));
+        (attempts_.empty() || (rejection_ && now >= rejection_report_time_ && !has_connected))) {
+      observer_.handle_dial_failure(rejection_.value_or(get_current_error()));
       return;
     }
     timer_.expires_after(race_.is_exhausted(host) ? kExhaustedDialPollInterval : kDialPollInterval);
@@ -114,7 +115,7 @@ class Dial : public std::enable_shared_from_this<Dial> {
   /// Names the step that the most advanced attempt has reached.
   [[nodiscard]] ConnectionError get_current_error() const {
     if (attempts_.empty()) {
-      if (refusal_) return *refusal_;
+      if (rejection_) return *rejection_;
       if (proxy_) return ConnectionError::proxy_unreachable;
       return race_.get_attempt_count() == 0 ? ConnectionError::name_not_resolved : ConnectionError::unreachable;
     }
@@ -167,8 +168,8 @@ class Dial : public std::enable_shared_from_this<Dial> {
   }
 
   /// Another address may still work. authentication_failed takes precedence, because it makes a session switch tokens.
-  void handle_refusal(const ConnectionAttempt& attempt, ConnectionError error) {
-    if (!refusal_ || error == ConnectionError::authentication_failed) refusal_ = error;
+  void handle_rejection(const ConnectionAttempt& attempt, ConnectionError error) {
+    if (!rejection_ || error == ConnectionError::authentication_failed) rejection_ = error;
     abandon_attempt(attempt);
   }
 
@@ -189,7 +190,7 @@ class Dial : public std::enable_shared_from_this<Dial> {
     } else if (status_code.value_or(0) / 100 == 2) {
       start_handshake(attempt);
     } else {
-      handle_refusal(attempt, convert_proxy_status(status_code.value_or(0)));
+      handle_rejection(attempt, convert_proxy_status(status_code.value_or(0)));
     }
   }
 
@@ -197,7 +198,7 @@ class Dial : public std::enable_shared_from_this<Dial> {
     attempt.step = Step::tls_handshake;
     const Timestamp now = get_monotonic_time();
     attempt.handshake_stall_time = now + (now - attempt.start_time) + kHandshakeStallTimeout;
-    attempt.handshake = std::make_unique<TlsHandshake>(attempt.descriptor, token_);
+    attempt.handshake = std::make_unique<TlsHandshake>(attempt.descriptor, token_, request_);
     if (!parse_numeric_address(target_)) attempt.handshake->set_server_name(target_.host);
     advance_handshake(attempt);
   }
@@ -210,18 +211,22 @@ class Dial : public std::enable_shared_from_this<Dial> {
       case HandshakeStatus::complete:
         finish_race(attempt);
         break;
+      case HandshakeStatus::refused:
+        // The gateway's other addresses would give the same answer. The copy outlives the dial.
+        observer_.handle_dial_refusal(DialRefusal(attempt.handshake->get_refusal()));
+        break;
       case HandshakeStatus::connection_closed:
         if (proxy_) {
-          handle_refusal(attempt, ConnectionError::unreachable);  // The proxy itself was reached.
+          handle_rejection(attempt, ConnectionError::unreachable);  // The proxy itself was reached.
         } else {
           abandon_attempt(attempt);
         }
         break;
       case HandshakeStatus::authentication_failed:
-        handle_refusal(attempt, ConnectionError::authentication_failed);
+        handle_rejection(attempt, ConnectionError::authentication_failed);
         break;
       case HandshakeStatus::version_mismatch:
-        handle_refusal(attempt, ConnectionError::version_mismatch);
+        handle_rejection(attempt, ConnectionError::version_mismatch);
         break;
     }
   }
@@ -229,13 +234,14 @@ class Dial : public std::enable_shared_from_this<Dial> {
   void finish_race(ConnectionAttempt& winner) {
     if (race_.get_attempt_count() > 1) options_.resolver->set_preferred_version(winner.address.ip_version);
     observer_.handle_dial_success({.connection = {.socket = FileDescriptor(static_cast<int>(winner.socket.release())),
-                                                  .secrets = winner.handshake->export_secrets()},
+                                                  .secrets = winner.handshake->get_secrets()},
                                    .peer_address = winner.address,
                                    .is_proxied = proxy_.has_value()});
   }
 
   const ConnectionOptions& options_;
   Token token_;
+  DialRequest request_;
   bool uses_min_segment_size_;
   DialObserver& observer_;
   asio::steady_timer timer_;
@@ -243,15 +249,15 @@ class Dial : public std::enable_shared_from_this<Dial> {
   HostAndPort target_;
   std::optional<HttpProxy> proxy_;
   AddressRace race_;
-  std::optional<ConnectionError> refusal_;  // From an address that has answered.
-  Timestamp refusal_report_time_ = kNever;
+  std::optional<ConnectionError> rejection_;  // From an address that has answered.
+  Timestamp rejection_report_time_ = kNever;
   std::list<ConnectionAttempt> attempts_;
 };
 
 std::shared_ptr<Dial> start_dial(asio::io_context& context, const ConnectionOptions& options,
-                                 const std::string& address, const Token& token, bool uses_min_segment_size,
-                                 DialObserver& observer) {
-  auto dial = std::make_shared<Dial>(context, options, token, uses_min_segment_size, observer);
+                                 const std::string& address, const Token& token, DialRequest request,
+                                 bool uses_min_segment_size, DialObserver& observer) {
+  auto dial = std::make_shared<Dial>(context, options, token, request, uses_min_segment_size, observer);
   asio::post(context, bind_weakly(*dial, [&dial = *dial, address] { dial.select_route(address); }));
   return dial;
 }

@@ -20,9 +20,10 @@ class DialObserver {
  public:
   virtual ~DialObserver() = default;
 
-  /// After either of these two, the observer must release the dial.
+  /// After any of these three, the observer must release the dial.
   virtual void handle_dial_success(DialResult result) = 0;
   virtual void handle_dial_failure(ConnectionError error) = 0;
+  virtual void handle_dial_refusal(const DialRefusal& refusal) = 0;
   /// Called at most once. The dial continues.
   virtual void handle_dial_stall(ConnectionError error) = 0;
 };
@@ -32,7 +33,7 @@ class Dial;
 /// Resolves `address` or its proxy, and races the IP addresses until one has completed the TLS handshake. It makes no
 /// call before it returns. Releasing the result cancels the dial; `options` and `observer` must last until then.
 [[nodiscard]] std::shared_ptr<Dial> start_dial(boost::asio::io_context& context, const ConnectionOptions& options,
-                                               const std::string& address, const Token& token,
+                                               const std::string& address, const Token& token, DialRequest request,
                                                bool uses_min_segment_size, DialObserver& observer);
 /// Returns the error that names the step for which `dial` is waiting.
 [[nodiscard]] ConnectionError get_pending_error(const Dial& dial);

@@ -32,9 +32,9 @@ void EndpointDriver::fire_timer() {
 }
 
 void EndpointDriver::open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
-                                     DialRequest /*request*/) {
+                                     DialRequest request) {
   connections_.emplace(connection_handle, open_socket_connection(environment_, *this, connection_handle,
-                                                                 options_.apply_override(address), token));
+                                                                 options_.apply_override(address), token, request));
 }
 
 void EndpointDriver::prefetch_addresses(std::span<const std::string> addresses) {

@@ -46,10 +46,10 @@ class AsioConnection final : public SocketConnection,
   AsioConnection(ConnectionEnvironment& environment, ConnectionOwner& owner, ConnectionHandle connection_handle)
       : environment_(environment), owner_(&owner), connection_handle_(connection_handle) {}
 
-  void open_connection(const std::string& address, const Token& token) {
+  void open_connection(const std::string& address, const Token& token, DialRequest request) {
     role_ = token.claims.role;
     address_ = address;
-    dial_ = start_dial(environment_.context, owner_->get_options(), address, token,
+    dial_ = start_dial(environment_.context, owner_->get_options(), address, token, request,
                        owner_->needs_min_segment_size(address), *this);
   }
 
@@ -153,6 +153,13 @@ class AsioConnection final : public SocketConnection,
   void handle_dial_failure(ConnectionError error) override {
     dial_.reset();
     owner_->handle_connection_failure(connection_handle_, error);
+  }
+
+  void handle_dial_refusal(const DialRefusal& refusal) override {
+    dial_.reset();
+    ConnectionOwner& owner = *owner_;
+    owner.get_endpoint().handle_connection_refused(connection_handle_, refusal, get_monotonic_time());
+    owner.update_timer();
   }
 
   void handle_dial_success(DialResult result) override {
@@ -282,9 +289,9 @@ class AsioConnection final : public SocketConnection,
 
 std::shared_ptr<SocketConnection> open_socket_connection(ConnectionEnvironment& environment, ConnectionOwner& owner,
                                                          ConnectionHandle connection_handle, const std::string& address,
-                                                         const Token& token) {
+                                                         const Token& token, DialRequest request) {
   auto connection = std::make_shared<AsioConnection>(environment, owner, connection_handle);
-  connection->open_connection(address, token);
+  connection->open_connection(address, token, request);
   return connection;
 }
 

@@ -54,6 +54,7 @@ class SocketConnection {
 [[nodiscard]] std::shared_ptr<SocketConnection> open_socket_connection(ConnectionEnvironment& environment,
                                                                        ConnectionOwner& owner,
                                                                        ConnectionHandle connection_handle,
-                                                                       const std::string& address, const Token& token);
+                                                                       const std::string& address, const Token& token,
+                                                                       DialRequest request);
 
 }  // namespace vuora

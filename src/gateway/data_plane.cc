@@ -71,6 +71,8 @@ std::size_t choose_shard_count(WireRate uplink_rate, std::size_t session_count) 
   return std::min(static_cast<std::size_t>(std::ceil(needed_count)), max_count);
 }
 
+double choose_handshake_core_count() { return std::min(count_available_cores() / 4.0, 2.0); }
+
 DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, LedgerSink& ledger)
     : core_(config.core, policy, ledger, get_monotonic_time()) {
   std::vector<std::unique_ptr<Worker>> workers;
@@ -87,10 +89,26 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
     Worker& worker = *pool_->get_workers()[core_.get_shard_index(connection.claims.session_id)];
     worker.add_connection(std::move(connection));
   };
-  acceptors_.push_back(
-      std::make_unique<TlsAcceptor>(config.desktop_bind_address, Role::desktop, find_key, assign_connection));
-  acceptors_.push_back(
-      std::make_unique<TlsAcceptor>(config.client_bind_address, Role::client, find_key, assign_connection));
+  const TlsAcceptor::Callbacks callbacks{.find_key = find_key,
+                                         .handle_connection = assign_connection,
+                                         .admit_dial = std::bind_front(&DataPlane::admit_dial, this),
+                                         .record_cost = std::bind_front(&GatewayCore::record_handshake_cost, &core_)};
+  const HandshakeLimits limits{.thread_count =
+                                   static_cast<std::size_t>(std::ceil(config.core.handshake_budget.core_count))};
+  acceptors_.push_back(std::make_unique<TlsAcceptor>(config.desktop_bind_address, Role::desktop, callbacks, limits));
+  acceptors_.push_back(std::make_unique<TlsAcceptor>(config.client_bind_address, Role::client, callbacks, limits));
+}
+
+std::optional<DialRefusal> DataPlane::admit_dial(const TokenClaims& claims, DialRequest request) {
+  std::optional<DialRefusal> refusal = core_.admit_dial(claims, request, get_monotonic_time());
+  const std::scoped_lock lock(dial_counter_mutex_);
+  ++(refusal ? dial_counters_.refused_counts[refusal->reason] : dial_counters_.admitted_counts)[request.purpose];
+  return refusal;
+}
+
+DialCounters DataPlane::get_dial_counters() const {
+  const std::scoped_lock lock(dial_counter_mutex_);
+  return dial_counters_;
 }
 
 DataPlane::~DataPlane() = default;

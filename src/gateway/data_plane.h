@@ -23,6 +23,9 @@ struct DataPlaneConfig {
 /// Returns the number of workers that suits `uplink_rate` and `session_count` on this machine.
 [[nodiscard]] std::size_t choose_shard_count(WireRate uplink_rate, std::size_t session_count);
 
+/// Returns HandshakeBudget::core_count for this machine: a quarter of its cores, and at most two.
+[[nodiscard]] double choose_handshake_core_count();
+
 /// The gateway's sockets, handshake threads and worker threads. Every method is thread-safe.
 class DataPlane {
  public:
@@ -34,11 +37,16 @@ class DataPlane {
   [[nodiscard]] GatewayCore& get_core() { return core_; }
   /// Waits for one cycle of each worker.
   [[nodiscard]] GatewayStatus get_status();
+  [[nodiscard]] DialCounters get_dial_counters() const;
   /// Applies the access policy to one session, or to all. Returns once the resulting messages have been sent.
   void check_access(std::optional<SessionId> session_id);
 
  private:
+  std::optional<DialRefusal> admit_dial(const TokenClaims& claims, DialRequest request);
+
   GatewayCore core_;
+  mutable std::mutex dial_counter_mutex_;
+  DialCounters dial_counters_;
   std::unique_ptr<WorkerPool> pool_;
   std::vector<std::unique_ptr<TlsAcceptor>> acceptors_;
 };

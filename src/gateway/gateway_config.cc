@@ -46,6 +46,8 @@ std::vector<Setting> declare_settings(GatewayConfig& config) {
       {"uplink_mbps", bind_number(config.uplink_mbps, 1, 400'000), "Wire rate of the uplink"},
       {"max_sessions", bind_number(core.max_sessions, 1, 100'000), "Limit on active sessions"},
       {"thread_count", bind_number(core.shard_count, 0, kMaxShardCount), "Worker threads; 0 selects by capacity"},
+      {"handshake_core_count", bind_number(core.handshake_budget.core_count, 0, 64),
+       "CPU time for handshakes, in cores; 0 selects a quarter of the cores, at most 2"},
 
       {"desktop_bind", bind_string(config.desktop.bind_address), "TCP address for desktops"},
       {"desktop_advertise", bind_string(config.desktop.advertised_address), "Address that desktops connect to"},

@@ -25,7 +25,7 @@ struct ListenerConfig {
 
 /// The settings of a gateway. `declare_settings` in gateway_config.cc describes each one.
 struct GatewayConfig {
-  GatewayCoreConfig core{.shard_count = 0};
+  GatewayCoreConfig core{.shard_count = 0, .handshake_budget = {.core_count = 0}};
   double uplink_mbps = core.scheduler.uplink_rate.to_mbps();
   std::filesystem::path data_directory;
   std::filesystem::path key_file;

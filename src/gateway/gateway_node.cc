@@ -41,6 +41,7 @@ DataPlaneConfig create_data_plane_config(const GatewayConfig& config, const Trac
   core.event_sink = &event_sink;
   core.read_wall_time = get_wall_time;
   if (core.shard_count == 0) core.shard_count = choose_shard_count(core.scheduler.uplink_rate, core.max_sessions);
+  if (core.handshake_budget.core_count == 0) core.handshake_budget.core_count = choose_handshake_core_count();
   return {.core = core,
           .desktop_bind_address = resolve_address(config.desktop.bind_address),
           .client_bind_address = resolve_address(config.client.bind_address),

@@ -5,6 +5,7 @@
 #include "core/ledger/memory_storage.h"
 #include "core/protocol/client_hello.h"
 #include "core/protocol/codec.h"
+#include "core/protocol/dial_cipher.h"
 #include "core/protocol/stream_record.h"
 #include "endpoint/http_proxy.h"
 #include "lab/records/table_part.h"
@@ -56,7 +57,14 @@ void fuzz_token(ByteView input) {
   }
 }
 
-void fuzz_client_hello(ByteView input) { static_cast<void>(read_client_hello_claims(input)); }
+void fuzz_client_hello(ByteView input) {
+  static_cast<void>(read_client_hello_claims(input));
+  const ClientHello hello = parse_client_hello(input);
+  static_cast<void>(hello.offers_protocol("vuora/3"));
+  DialCipher cipher({}, DialCipher::read_nonce(hello.sealed_request));
+  static_cast<void>(cipher.open_request(hello.sealed_request));
+  static_cast<void>(cipher.open_refusal(input));
+}
 
 /// Frames the entries that start the input, as a peer's handover would, and appends the input itself as damage.
 void fuzz_ledger_log(ByteView input) {

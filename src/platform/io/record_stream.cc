@@ -23,8 +23,7 @@ void RecordStream::queue_datagram(ByteView datagram) {
 }
 
 void RecordStream::send_output(bool uses_small_segments) {
-  constexpr std::size_t kMaxTcpOptionsSize = 40;
-  const std::size_t max_size = uses_small_segments ? kMinTcpSegmentSize - kMaxTcpOptionsSize : SIZE_MAX;
+  const std::size_t max_size = uses_small_segments ? kMinTcpPayloadSize : SIZE_MAX;
   while (get_unsent_size() > 0) {
     boost::container::static_vector<ByteView, kMaxBuffersPerSend> buffers;
     std::size_t offered_size = 0;

@@ -9,6 +9,7 @@ namespace vuora {
 
 /// The MSS for an MTU of 576. TCP options take up to 40 of these bytes.
 inline constexpr int kMinTcpSegmentSize = 536;
+inline constexpr std::size_t kMinTcpPayloadSize = kMinTcpSegmentSize - 40;
 
 [[nodiscard]] FileDescriptor open_tcp_listener(const SocketAddress& address);
 

@@ -1,5 +1,7 @@
 #include "platform/io/tls_acceptor.h"
 
+#include <poll.h>
+
 #include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
@@ -7,9 +9,11 @@
 #include <boost/asio/steady_timer.hpp>
 #include <cstring>
 #include <map>
+#include <mutex>
 #include <thread>
 
 #include "platform/io/address.h"
+#include "platform/io/clock.h"
 #include "platform/io/handshake_eviction_order.h"
 #include "platform/io/process_settings.h"
 #include "platform/io/tcp_socket.h"
@@ -31,34 +35,40 @@ HandshakeSource get_unverified_source(const SocketAddress& address) {
   return source;
 }
 
+/// While a key exchange thread has it, the listener's thread may only release its own reference.
 struct PendingHandshake {
   PendingHandshake(asio::io_context& context, Duration timeout) : socket(context), timer(context, timeout) {}
 
+  std::uint64_t id = 0;
   Descriptor socket;
   asio::steady_timer timer;
   SocketAddress peer_address;
   Secret key_secret{};
-  std::optional<TlsHandshake> tls;  // Created on the first input, so that a silent peer costs no TLS state.
+  std::optional<TlsHandshake> tls;
+  Duration cost{};
 };
 
 }  // namespace
 
 class TlsAcceptor::Listener {
  public:
-  Listener(const SocketAddress& address, TlsHandshake::KeySelector select_key, ConnectionHandler handle_connection,
-           HandshakeLimits limits)
-      : select_key_(std::move(select_key)),
-        handle_connection_(std::move(handle_connection)),
+  Listener(const SocketAddress& address, Role role, Callbacks callbacks, HandshakeLimits limits)
+      : role_(role),
+        callbacks_(std::move(callbacks)),
         limits_(limits),
         socket_(context_, open_tcp_listener(address).release()),
         address_(get_local_address(socket_.native_handle())),
         thread_([this] {
-          set_thread_name("vuora-handshake");
+          set_thread_name("vuora-accept");
           accept_connection();
           context_.run();
         }) {}
 
-  ~Listener() { context_.stop(); }
+  ~Listener() {
+    context_.stop();
+    thread_.join();
+    key_exchange_context_.stop();
+  }
 
   [[nodiscard]] SocketAddress get_address() const { return address_; }
   [[nodiscard]] HandshakeCounters get_counters() const {
@@ -66,6 +76,8 @@ class TlsAcceptor::Listener {
   }
 
  private:
+  using HandshakePointer = std::shared_ptr<PendingHandshake>;
+
   /// Accepts one connection per turn of the loop, so that a flood of new ones cannot starve those in progress.
   void accept_connection() {
     const auto accept_next = [this](auto... /*error*/) { accept_connection(); };
@@ -99,76 +111,139 @@ class TlsAcceptor::Listener {
     return pending_.erase(id);
   }
 
+  [[nodiscard]] std::optional<ClusterKey> select_key(const TokenClaims& claims) const {
+    return claims.role == role_ ? callbacks_.find_key(claims.key_id) : std::nullopt;
+  }
+
   void start_handshake(FileDescriptor socket, const SocketAddress& peer_address) {
     if (pending_.size() >= limits_.max_pending_count) evict_handshake();
     const std::uint64_t id = next_id_++;
-    PendingHandshake& handshake = pending_.try_emplace(id, context_, limits_.timeout).first->second;
+    PendingHandshake& handshake = *(pending_[id] = std::make_shared<PendingHandshake>(context_, limits_.timeout));
+    handshake.id = id;
     handshake.peer_address = peer_address;
     eviction_order_.set_source(id, get_unverified_source(peer_address));
+    handshake.tls.emplace(socket.get(), [this, &handshake](const TokenClaims& claims) {
+      const std::optional<ClusterKey> key = select_key(claims);
+      if (key) handshake.key_secret = key->secret;
+      return key;
+    });
     handshake.socket.assign(socket.release());
     handshake.timer.async_wait([this, id](auto /*error*/) { timeout_count_ += erase_handshake(id); });
-    wait_for_input(id, handshake);
+    wait_for_input(handshake);
   }
 
-  void wait_for_input(std::uint64_t id, PendingHandshake& handshake) {
-    handshake.socket.async_wait(Descriptor::wait_read, [this, id](auto /*error*/) {
-      if (const auto entry = pending_.find(id); entry != pending_.end()) handle_input(id, entry->second);
+  void wait_for_input(PendingHandshake& handshake) {
+    handshake.socket.async_wait(Descriptor::wait_read, [this, id = handshake.id](auto /*error*/) {
+      const auto entry = pending_.find(id);
+      if (entry == pending_.end()) return;
+      if (entry->second->tls->has_verified_hello()) {
+        start_key_exchange_step(entry->second);
+      } else {
+        read_hello(entry->second);
+      }
     });
   }
 
-  void handle_input(std::uint64_t id, PendingHandshake& handshake) {
-    if (!handshake.tls) {
-      handshake.tls.emplace(handshake.socket.native_handle(), [this, &handshake](const TokenClaims& claims) {
-        const std::optional<ClusterKey> key = select_key_(claims);
-        if (key) handshake.key_secret = key->secret;
-        return key;
-      });
-    }
-    const HandshakeStatus status = handshake.tls->advance_handshake();
-    if (status == HandshakeStatus::in_progress) {
-      if (handshake.tls->has_verified_hello()) {
-        eviction_order_.set_source(id, {.is_verified = true, .id = handshake.tls->get_claims().session_id});
-      }
-      wait_for_input(id, handshake);
+  void read_hello(const HandshakePointer& handshake) {
+    TlsHandshake& tls = *handshake->tls;
+    const HandshakeStatus status = tls.read_hello();
+    if (status == HandshakeStatus::version_mismatch && callbacks_.handle_foreign_connection) {
+      callbacks_.handle_foreign_connection(FileDescriptor(handshake->socket.release()), handshake->peer_address,
+                                           tls.take_input());
+    } else if (status != HandshakeStatus::in_progress) {
+      tls.send_alert(status);
+      ++failed_count_;
+    } else if (!tls.has_verified_hello()) {
+      wait_for_input(*handshake);
+      return;
+    } else if (poll_socket(handshake->socket.native_handle(), POLLRDHUP, 0)) {
+      ++failed_count_;  // After a pause, the backlog is full of dials that their endpoints have abandoned.
+    } else if (const std::optional<DialRefusal> refusal = callbacks_.admit_dial(tls.get_claims(), tls.get_request())) {
+      tls.send_refusal(*refusal);
+    } else {
+      eviction_order_.set_source(handshake->id, {.is_verified = true, .id = tls.get_claims().session_id});
+      start_key_exchange_step(handshake);
       return;
     }
+    erase_handshake(handshake->id);
+  }
+
+  /// A thread starts only once every other has a step to run.
+  void start_key_exchange_step(const HandshakePointer& handshake) {
+    if (++running_step_count_ > key_exchange_threads_.size() && key_exchange_threads_.size() < limits_.thread_count) {
+      try {
+        key_exchange_threads_.emplace_back([this] {
+          set_thread_name("vuora-handshake");
+          key_exchange_context_.run();
+        });
+      } catch (const std::system_error&) {
+        limits_.thread_count = key_exchange_threads_.size();
+      }
+    }
+    {
+      const std::scoped_lock lock(step_mutex_);
+      waiting_steps_.emplace(std::pair(handshake->tls->get_request().purpose, handshake->id), handshake);
+    }
+    asio::post(key_exchange_threads_.empty() ? context_ : key_exchange_context_, [this] { run_first_step(); });
+  }
+
+  void run_first_step() {
+    std::unique_lock lock(step_mutex_);
+    HandshakePointer handshake = std::move(waiting_steps_.extract(waiting_steps_.begin()).mapped());
+    lock.unlock();
+    const Timestamp start_time = get_monotonic_time();
+    const HandshakeStatus status = handshake->tls->advance_handshake();
+    handshake->cost += get_monotonic_time() - start_time;
+    asio::post(context_, [this, status, handshake = std::move(handshake)] { finish_step(*handshake, status); });
+  }
+
+  void finish_step(PendingHandshake& handshake, HandshakeStatus status) {
+    --running_step_count_;
+    if (!pending_.contains(handshake.id)) return;
+    if (status == HandshakeStatus::in_progress) {
+      wait_for_input(handshake);
+      return;
+    }
+    const TlsHandshake& tls = *handshake.tls;
     // A reload during the handshake may have given the key's id to another secret.
     if (status == HandshakeStatus::complete &&
-        select_key_(handshake.tls->get_claims()).value_or(ClusterKey{}).secret == handshake.key_secret) {
-      handle_connection_({.socket = FileDescriptor(handshake.socket.release()),
-                          .peer_address = handshake.peer_address,
-                          .claims = handshake.tls->get_claims(),
-                          .secrets = handshake.tls->export_secrets(),
-                          .key_secret = handshake.key_secret});
+        select_key(tls.get_claims()).value_or(ClusterKey{}).secret == handshake.key_secret) {
+      callbacks_.record_cost(handshake.cost);
+      callbacks_.handle_connection({.socket = FileDescriptor(handshake.socket.release()),
+                                    .peer_address = handshake.peer_address,
+                                    .claims = tls.get_claims(),
+                                    .secrets = tls.get_secrets(),
+                                    .key_secret = handshake.key_secret});
     } else {
       ++failed_count_;
     }
-    erase_handshake(id);
+    erase_handshake(handshake.id);
   }
 
-  TlsHandshake::KeySelector select_key_;
-  ConnectionHandler handle_connection_;
+  Role role_;
+  Callbacks callbacks_;
   HandshakeLimits limits_;
   asio::io_context context_{1};
+  asio::io_context key_exchange_context_;
+  asio::executor_work_guard<asio::io_context::executor_type> key_exchange_guard_{key_exchange_context_.get_executor()};
   Descriptor socket_;
   SocketAddress address_;
   asio::steady_timer retry_timer_{context_};
-  std::map<std::uint64_t, PendingHandshake> pending_;
+  std::map<std::uint64_t, HandshakePointer> pending_;
   HandshakeEvictionOrder eviction_order_;
   std::uint64_t next_id_ = 0;
+  std::size_t running_step_count_ = 0;  // Includes the waiting ones.
+  std::mutex step_mutex_;
+  std::map<std::pair<DialPurpose, std::uint64_t>, HandshakePointer> waiting_steps_;
   std::atomic<std::uint64_t> failed_count_ = 0;
   std::atomic<std::uint64_t> timeout_count_ = 0;
   std::atomic<std::uint64_t> evicted_count_ = 0;
+  std::vector<std::jthread> key_exchange_threads_;
   std::jthread thread_;
 };
 
-TlsAcceptor::TlsAcceptor(const SocketAddress& address, Role role, KeyFinder find_key,
-                         ConnectionHandler handle_connection, HandshakeLimits limits) {
-  auto select_key = [role, find_key = std::move(find_key)](const TokenClaims& claims) {
-    return claims.role == role ? find_key(claims.key_id) : std::nullopt;
-  };
-  listener_ = std::make_unique<Listener>(address, std::move(select_key), std::move(handle_connection), limits);
-}
+TlsAcceptor::TlsAcceptor(const SocketAddress& address, Role role, Callbacks callbacks, HandshakeLimits limits)
+    : listener_(std::make_unique<Listener>(address, role, std::move(callbacks), limits)) {}
 
 TlsAcceptor::~TlsAcceptor() = default;
 

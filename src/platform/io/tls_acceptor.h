@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/base/socket_address.h"
+#include "core/protocol/admission.h"
 #include "core/protocol/token.h"
 #include "platform/io/file_descriptor.h"
 #include "platform/io/stream_layer.h"
@@ -30,17 +31,36 @@ struct HandshakeLimits {
   Duration timeout = 5s;
   /// Holds a full gateway's primary and standby connections at once.
   std::size_t max_pending_count = 2'048;
+  /// The most threads for key exchanges, which run in the order of DialPurpose.
+  /// With 0, the listener's thread runs them.
+  std::size_t thread_count = 0;
 };
 
-/// Listens for one role's connections and runs their TLS handshakes on a thread of its own.
+/// Listens for one role's connections on a thread of its own, which verifies each ClientHello and sends the refusals.
 class TlsAcceptor {
  public:
   using KeyFinder = std::function<std::optional<ClusterKey>(std::uint32_t key_id)>;
   using ConnectionHandler = std::function<void(AcceptedConnection)>;
 
-  /// Refuses tokens of another role. Both callbacks run on the acceptor's thread. Throws if `address` cannot be bound.
+  /// All run on the listener's thread.
+  struct Callbacks {
+    KeyFinder find_key;
+    ConnectionHandler handle_connection;
+    /// Called before the key exchange, and only for a ClientHello that was made with a valid token.
+    std::function<std::optional<DialRefusal>(const TokenClaims&, DialRequest)> admit_dial =
+        [](const TokenClaims&, DialRequest) { return std::optional<DialRefusal>(); };
+    /// Takes the time that the steps of a complete key exchange took.
+    std::function<void(Duration)> record_cost = [](Duration) {};
+    /// Optional. Takes a connection that does not start with a ClientHello for kProtocolName.
+    std::function<void(FileDescriptor, const SocketAddress& peer_address, ByteVector received_bytes)>
+        handle_foreign_connection = nullptr;
+  };
+
+  /// Refuses tokens of another role. Throws if `address` cannot be bound.
+  TlsAcceptor(const SocketAddress& address, Role role, Callbacks callbacks, HandshakeLimits limits = {});
   TlsAcceptor(const SocketAddress& address, Role role, KeyFinder find_key, ConnectionHandler handle_connection,
-              HandshakeLimits limits = {});
+              HandshakeLimits limits = {})
+      : TlsAcceptor(address, role, Callbacks{std::move(find_key), std::move(handle_connection)}, limits) {}
   ~TlsAcceptor();
 
   [[nodiscard]] SocketAddress get_address() const;

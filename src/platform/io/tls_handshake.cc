@@ -4,7 +4,10 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include "core/protocol/client_hello.h"
+#include "core/protocol/stream_record.h"
 #include "platform/io/address.h"
+#include "platform/io/random.h"
 #include "platform/io/running_timeout.h"
 #include "platform/io/tcp_socket.h"
 
@@ -13,6 +16,12 @@ namespace {
 
 constexpr const char* kCipherSuiteName = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<std::uint8_t, 2> kCipherSuiteId{0x13, 0x01};
+// From RFC 8446.
+constexpr std::uint8_t kChangeCipherSpecContentType = 20;
+constexpr std::uint8_t kAlertContentType = 21;
+constexpr std::uint8_t kApplicationDataContentType = 23;
+constexpr std::uint8_t kFatalAlertLevel = 2;
+constexpr std::size_t kMaxHandshakeRecordSize = kTlsHeaderSize + 16'384 + 256;
 
 void check_openssl_call(bool has_succeeded, std::string_view operation) {
   if (!has_succeeded) throw std::runtime_error(fmt::format("OpenSSL cannot {}", operation));
@@ -55,16 +64,10 @@ struct TlsHandshake::Callbacks {
     return *session != nullptr ? 1 : 0;
   }
 
-  /// Without a session the handshake fails, because the server has no certificate.
-  static int find_session(SSL* ssl, const std::uint8_t* identity, std::size_t identity_size, SSL_SESSION** session) {
-    TlsHandshake& handshake = get_handshake(ssl);
-    *session = nullptr;
-    const std::optional<TokenClaims> claims = decode_public_claims({identity, identity_size});
-    const std::optional<ClusterKey> key = claims ? handshake.select_key_(*claims) : std::nullopt;
-    if (const std::optional<Token> token = key ? open_identity(*key, {identity, identity_size}) : std::nullopt) {
-      handshake.token_ = *token;
-      *session = create_psk_session(ssl, handshake.token_.pre_shared_key);
-    }
+  /// read_hello has verified the token of the first identity. The binder of any other does not match its key.
+  static int find_session(SSL* ssl, const std::uint8_t* /*identity*/, std::size_t /*identity_size*/,
+                          SSL_SESSION** session) {
+    *session = create_psk_session(ssl, get_handshake(ssl).token_.pre_shared_key);
     return 1;
   }
 
@@ -93,19 +96,13 @@ struct TlsHandshake::Callbacks {
   }
 };
 
-TlsHandshake::TlsHandshake(int socket) : socket_(socket), ssl_(nullptr, SSL_free) {
-  static SSL_CTX* const context = Callbacks::create_context();
-  ssl_.reset(SSL_new(context));
-  check_openssl_call(ssl_ && SSL_set_app_data(ssl_.get(), this) == 1 && SSL_set_rfd(ssl_.get(), socket) == 1,
-                     "create a connection");
-  // OpenSSL's socket output would raise SIGPIPE, so send_output sends from memory.
-  SSL_set0_wbio(ssl_.get(), BIO_new(BIO_s_mem()));
-  check_openssl_call(SSL_get_wbio(ssl_.get()) != nullptr, "create an output buffer");
-}
-
-TlsHandshake::TlsHandshake(int socket, Token token, std::string_view protocol_name) : TlsHandshake(socket) {
-  token_ = std::move(token);
-  identity_ = encode_identity(token_);
+TlsHandshake::TlsHandshake(int socket, Token token, DialRequest request, std::string_view protocol_name)
+    : socket_(socket),
+      token_(std::move(token)),
+      dial_cipher_(std::in_place, token_.pre_shared_key, generate_random<DialNonce>()),
+      ssl_(nullptr, SSL_free) {
+  identity_ = dial_cipher_->append_request(encode_identity(token_), request);
+  create_connection();
   const std::string protocols = encode_protocol_list(protocol_name);
   check_openssl_call(SSL_set_alpn_protos(ssl_.get(), view_as_bytes(protocols).data(), protocols.size()) == 0,
                      "set the ALPN list");
@@ -113,9 +110,16 @@ TlsHandshake::TlsHandshake(int socket, Token token, std::string_view protocol_na
   SSL_set_connect_state(ssl_.get());
 }
 
-TlsHandshake::TlsHandshake(int socket, KeySelector select_key) : TlsHandshake(socket) {
-  select_key_ = std::move(select_key);
-  SSL_set_accept_state(ssl_.get());
+TlsHandshake::TlsHandshake(int socket, KeySelector select_key)
+    : socket_(socket), select_key_(std::move(select_key)), ssl_(nullptr, SSL_free) {}
+
+void TlsHandshake::create_connection() {
+  static SSL_CTX* const context = Callbacks::create_context();
+  ssl_.reset(SSL_new(context));
+  check_openssl_call(ssl_ && SSL_set_app_data(ssl_.get(), this) == 1, "create a connection");
+  // OpenSSL's socket output would raise SIGPIPE, and it must not see a refusal, so it uses memory in both directions.
+  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  check_openssl_call(SSL_get_rbio(ssl_.get()) != nullptr && SSL_get_wbio(ssl_.get()) != nullptr, "create its buffers");
 }
 
 void TlsHandshake::set_server_name(std::string host_name) {
@@ -123,15 +127,86 @@ void TlsHandshake::set_server_name(std::string host_name) {
   check_openssl_call(SSL_set_tlsext_host_name(ssl_.get(), host_name.data()) == 1, "set the server name");
 }
 
+HandshakeStatus TlsHandshake::receive_record() {
+  while (true) {
+    const std::size_t received_size = input_.size();
+    const std::size_t record_size = get_client_hello_size(input_).value_or(kTlsHeaderSize);
+    if (received_size > 0 && (input_[0] < kChangeCipherSpecContentType || input_[0] > kApplicationDataContentType ||
+                              record_size > kMaxHandshakeRecordSize)) {
+      return HandshakeStatus::version_mismatch;
+    }
+    if (received_size == record_size) return HandshakeStatus::complete;
+    input_.resize(record_size);
+    const TransferResult result = receive_from_socket(socket_, std::span(input_).subspan(received_size));
+    input_.resize(received_size + result.size);
+    if (result.status == TransferStatus::would_block) return HandshakeStatus::in_progress;
+    if (result.size == 0) return HandshakeStatus::connection_closed;
+  }
+}
+
+HandshakeStatus TlsHandshake::read_hello() {
+  if (const HandshakeStatus status = receive_record(); status != HandshakeStatus::complete) return status;
+  const ClientHello hello = parse_client_hello(input_);
+  if (!hello.offers_protocol(kProtocolName)) return HandshakeStatus::version_mismatch;
+  const std::optional<TokenClaims> claims = decode_public_claims(hello.token_identity);
+  const std::optional<ClusterKey> key = claims ? select_key_(*claims) : std::nullopt;
+  if (std::optional<Token> token = key ? open_identity(*key, hello.token_identity) : std::nullopt) {
+    token_ = std::move(*token);
+    dial_cipher_.emplace(token_.pre_shared_key, DialCipher::read_nonce(hello.sealed_request));
+    request_ = dial_cipher_->open_request(hello.sealed_request);
+  }
+  return request_ ? HandshakeStatus::in_progress : HandshakeStatus::authentication_failed;
+}
+
+void TlsHandshake::send_refusal(const DialRefusal& refusal) {
+  std::ignore = send_bytes(dial_cipher_.value().seal_refusal(refusal, parse_client_hello(input_).legacy_session_id,
+                                                             generate_random<std::uint64_t>()));
+}
+
+void TlsHandshake::send_alert(HandshakeStatus status) {
+  if (status == HandshakeStatus::connection_closed) return;
+  const std::uint8_t description =
+      status == HandshakeStatus::version_mismatch ? SSL_AD_NO_APPLICATION_PROTOCOL : SSL_AD_HANDSHAKE_FAILURE;
+  std::ignore = send_bytes(std::to_array<std::uint8_t>({kAlertContentType, 3, 3, 0, 2, kFatalAlertLevel, description}));
+}
+
 HandshakeStatus TlsHandshake::advance_handshake() {
+  if (!ssl_) {
+    create_connection();
+    SSL_set_accept_state(ssl_.get());
+  }
+  const bool is_server = SSL_is_server(ssl_.get()) == 1;
+  if (SSL_in_before(ssl_.get()) == 1) return process_input();
+  HandshakeStatus status = HandshakeStatus::in_progress;
+  while (status == HandshakeStatus::in_progress) {
+    if (const HandshakeStatus result = receive_record(); result != HandshakeStatus::complete) return result;
+    if (std::optional<DialRefusal> refusal = is_server ? std::nullopt : dial_cipher_.value().open_refusal(input_)) {
+      refusal_ = std::move(*refusal);
+      return HandshakeStatus::refused;
+    }
+    status = process_input();
+  }
+  if (status != HandshakeStatus::complete) return status;
+  secrets_ = {.stream = export_channel_secrets(ssl_.get(), "EXPORTER-vuora-stream"),
+              .datagram = export_channel_secrets(ssl_.get(), "EXPORTER-vuora-datagram")};
+  ssl_.reset();
+  return status;
+}
+
+HandshakeStatus TlsHandshake::process_input() {
+  BIO_write(SSL_get_rbio(ssl_.get()), input_.data(), static_cast<int>(input_.size()));
+  input_.clear();
   ERR_clear_error();
   const HandshakeStatus status = classify_result(SSL_do_handshake(ssl_.get()));
   ERR_clear_error();
   const bool has_failed = status != HandshakeStatus::in_progress && status != HandshakeStatus::complete;
-  return send_output() || has_failed ? status : HandshakeStatus::connection_closed;
+  BIO* output = SSL_get_wbio(ssl_.get());
+  char* bytes = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(output, &bytes));
+  const bool has_sent = size == 0 || send_bytes(view_as_bytes({bytes, size}));
+  BIO_reset(output);
+  return has_sent || has_failed ? status : HandshakeStatus::connection_closed;
 }
-
-bool TlsHandshake::has_verified_hello() const { return SSL_session_reused(ssl_.get()) == 1; }
 
 HandshakeStatus TlsHandshake::classify_result(int result) const {
   if (result == 1) {
@@ -145,8 +220,6 @@ HandshakeStatus TlsHandshake::classify_result(int result) const {
   if (error == SSL_ERROR_WANT_READ) return HandshakeStatus::in_progress;
   if (error != SSL_ERROR_SSL) return HandshakeStatus::connection_closed;
   switch (ERR_GET_REASON(ERR_peek_last_error())) {
-    case SSL_R_UNEXPECTED_EOF_WHILE_READING:
-      return HandshakeStatus::connection_closed;
     case SSL_R_NO_APPLICATION_PROTOCOL:
     case SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL:
     case SSL_R_TLSV1_ALERT_PROTOCOL_VERSION:
@@ -157,26 +230,23 @@ HandshakeStatus TlsHandshake::classify_result(int result) const {
   }
 }
 
-bool TlsHandshake::send_output() {
-  BIO* output = SSL_get_wbio(ssl_.get());
-  char* bytes = nullptr;
-  const auto size = static_cast<std::size_t>(BIO_get_mem_data(output, &bytes));
-  // A side sends under 1 KB in all, which the smallest socket buffer holds, so a short send is a failure.
-  const bool has_sent = size == 0 || send_to_socket(socket_, view_as_bytes({bytes, size})).size == size;
-  BIO_reset(output);
-  return has_sent;
-}
-
-ConnectionSecrets TlsHandshake::export_secrets() const {
-  return {.stream = export_channel_secrets(ssl_.get(), "EXPORTER-vuora-stream"),
-          .datagram = export_channel_secrets(ssl_.get(), "EXPORTER-vuora-datagram")};
+bool TlsHandshake::send_bytes(ByteView bytes) const {
+  // A side sends a few KB at most, which the smallest socket buffer holds, so a short send is a failure.
+  // The gateway's segments fit any MTU, as those of its RecordStream do.
+  const std::size_t max_size = select_key_ ? kMinTcpPayloadSize : bytes.size();
+  while (!bytes.empty()) {
+    const ByteView segment = bytes.first(std::min(bytes.size(), max_size));
+    if (send_tcp_segment(socket_, std::span(&segment, 1)).size != segment.size()) return false;
+    bytes = bytes.subspan(segment.size());
+  }
+  return true;
 }
 
 TlsConnection connect_tls(const SocketAddress& address, const Token& token, Duration timeout,
                           std::string_view protocol_name) {
   RunningTimeout handshake_timeout(timeout);
   FileDescriptor socket = start_tcp_connect(address, true);
-  TlsHandshake handshake(socket.get(), token, protocol_name);
+  TlsHandshake handshake(socket.get(), token, {}, protocol_name);
   HandshakeStatus status = HandshakeStatus::in_progress;
   int connect_error = 0;
   for (short events = POLLOUT; status == HandshakeStatus::in_progress &&
@@ -185,7 +255,7 @@ TlsConnection connect_tls(const SocketAddress& address, const Token& token, Dura
     if (events == POLLOUT) connect_error = finish_tcp_connect(socket.get(), address);
     status = connect_error == 0 ? handshake.advance_handshake() : HandshakeStatus::connection_closed;
   }
-  if (status == HandshakeStatus::complete) return {.socket = std::move(socket), .secrets = handshake.export_secrets()};
+  if (status == HandshakeStatus::complete) return {.socket = std::move(socket), .secrets = handshake.get_secrets()};
   const std::string_view cause = status == HandshakeStatus::in_progress ? "timeout" : get_enum_name(status);
   throw HandshakeError(status, connect_error,
                        fmt::format("handshake with {} failed: {}", format_address(address), cause));

@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "core/base/socket_address.h"
+#include "core/protocol/dial_cipher.h"
 #include "core/protocol/token.h"
 #include "platform/io/file_descriptor.h"
 
@@ -15,7 +16,7 @@ namespace vuora {
 /// The ALPN name of the protocol version.
 inline constexpr std::string_view kProtocolName = "vuora/2";
 
-VUORA_ENUM(HandshakeStatus, in_progress, complete, connection_closed, authentication_failed, version_mismatch);
+VUORA_ENUM(HandshakeStatus, in_progress, complete, connection_closed, authentication_failed, version_mismatch, refused);
 
 /// Either side of a TLS 1.3 handshake with an external pre-shared key and X25519. It only authenticates the peers and
 /// exports secrets. Stream records follow it on the socket, which it does not own.
@@ -25,7 +26,7 @@ class TlsHandshake {
   using KeySelector = std::function<std::optional<ClusterKey>(const TokenClaims& claims)>;
 
   /// The connecting side.
-  TlsHandshake(int socket, Token token, std::string_view protocol_name = kProtocolName);
+  TlsHandshake(int socket, Token token, DialRequest request = {}, std::string_view protocol_name = kProtocolName);
   /// The accepting side.
   TlsHandshake(int socket, KeySelector select_key);
   TlsHandshake(const TlsHandshake&) = delete;
@@ -38,25 +39,46 @@ class TlsHandshake {
   /// Reads no byte beyond the handshake, and never raises SIGPIPE.
   [[nodiscard]] HandshakeStatus advance_handshake();
 
-  /// Returns whether the accepting side has read a ClientHello that was made with a valid token. It may be a replay.
-  [[nodiscard]] bool has_verified_hello() const;
   /// Valid once the handshake is complete.
-  [[nodiscard]] ConnectionSecrets export_secrets() const;
-  /// On the accepting side, valid once has_verified_hello is true.
+  [[nodiscard]] const ConnectionSecrets& get_secrets() const { return secrets_; }
+  /// Valid on the connecting side after `refused`.
+  [[nodiscard]] const DialRefusal& get_refusal() const { return refusal_; }
+
+  /// The accepting side calls this instead of advance_handshake until has_verified_hello is true. It sends nothing, and
+  /// creates no TLS state. `version_mismatch` covers any input but a ClientHello for kProtocolName.
+  [[nodiscard]] HandshakeStatus read_hello();
+  /// Returns whether the accepting side has read a ClientHello that was made with a valid token. It may be a replay.
+  [[nodiscard]] bool has_verified_hello() const { return request_.has_value(); }
+  /// These two are valid once has_verified_hello is true.
   [[nodiscard]] const TokenClaims& get_claims() const { return token_.claims; }
+  [[nodiscard]] DialRequest get_request() const { return request_.value(); }
+  /// Answers the verified ClientHello, in place of advance_handshake.
+  void send_refusal(const DialRefusal& refusal);
+  /// Tells the peer of a failure that read_hello has returned.
+  void send_alert(HandshakeStatus status);
+  /// Returns the bytes that read_hello has received.
+  [[nodiscard]] ByteVector take_input() { return std::move(input_); }
 
  private:
   struct Callbacks;
 
-  explicit TlsHandshake(int socket);
+  void create_connection();
+  /// Receives the rest of one record into `input_`, and returns `complete` once it has.
+  [[nodiscard]] HandshakeStatus receive_record();
+  [[nodiscard]] HandshakeStatus process_input();
   [[nodiscard]] HandshakeStatus classify_result(int result) const;
-  [[nodiscard]] bool send_output();
+  [[nodiscard]] bool send_bytes(ByteView bytes) const;
 
   int socket_;
   Token token_;
   ByteVector identity_;
   KeySelector select_key_;
-  std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
+  std::optional<DialCipher> dial_cipher_;
+  std::optional<DialRequest> request_;
+  DialRefusal refusal_;
+  ByteVector input_;
+  ConnectionSecrets secrets_;
+  std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;  // Exists only during the key exchange.
 };
 
 struct TlsConnection {

@@ -10,7 +10,13 @@ struct HandshakeBudget {
   /// The CPU time for handshakes in each second, in seconds.
   double core_count = 1;
   /// An idle gateway admits at once the handshakes that the budget of this period pays for.
-  Duration burst_duration = 500ms;
+  Duration burst_duration = 1s;
+};
+
+/// The dials with a valid token since the gateway started.
+struct DialCounters {
+  EnumArray<DialPurpose, std::uint64_t> admitted_counts;
+  EnumArray<RefusalReason, EnumArray<DialPurpose, std::uint64_t>> refused_counts;
 };
 
 /// Admits handshakes within a budget of CPU time. Each DialPurpose leaves a part of the burst to those before it, so

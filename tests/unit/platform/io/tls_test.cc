@@ -68,6 +68,7 @@ TEST(TlsTest, LeavesBytesAfterHandshakeInSocket) {
   TlsHandshake client(sockets[0].get(), issue_test_token());
   TlsHandshake server(sockets[1].get(), [](const TokenClaims&) { return kTestKey; });
   ASSERT_EQ(client.advance_handshake(), HandshakeStatus::in_progress);
+  ASSERT_EQ(server.read_hello(), HandshakeStatus::in_progress);
   ASSERT_EQ(server.advance_handshake(), HandshakeStatus::in_progress);
   ASSERT_EQ(client.advance_handshake(), HandshakeStatus::complete);
   ASSERT_EQ(::send(sockets[0].get(), "hello", 5, 0), 5);

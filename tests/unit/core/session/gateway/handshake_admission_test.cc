@@ -48,7 +48,7 @@ TEST(HandshakeAdmissionTest, KeepsPartOfBurstForEarlierPurposes) {
 }
 
 TEST(HandshakeAdmissionTest, ServesStormInOrderOfPurposeAtRateOfBudget) {
-  const HandshakeBudget budget{.core_count = 0.5};
+  const HandshakeBudget budget{.core_count = 0.5, .burst_duration = 500ms};
   HandshakeAdmission admission(budget, {});
 
   const DialStormResult result = run_dial_storm(admission, 2'000);
