@@ -83,6 +83,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           action: Read `journalctl -u vuora-gateway` there, and check tolerated_gateway_failures in `vuora status`.
+      - alert: VuoraZoneLossNotSurvived
+        expr: >-
+          (sum by (job) (vuora_active_sessions)
+             > sum by (job) (vuora_usable_slots) - max by (job) (sum by (job, gateway_zone) (vuora_usable_slots))
+           or (sum by (job) (vuora_uplink_offered_bytes_per_second) < 500000 * sum by (job) (vuora_active_sessions)
+               or 500000 * sum by (job) (vuora_active_sessions))
+             > sum by (job) (vuora_usable_bytes_per_second)
+               - max by (job) (sum by (job, gateway_zone) (vuora_usable_bytes_per_second)))
+          and count by (job) (vuora_usable_slots{gateway_zone!=""})
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: If the largest zone fails, the others lack slots or uplink for the active sessions.
+          action: Run `vuora status --table zones`, and add gateways to the smaller zones.
+      - alert: VuoraDialsRefused
+        expr: sum without (purpose, result) (rate(vuora_dials_total{result="busy"}[2m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing handshakes for lack of CPU time."
+          action: Compare vuora_dials_total and vuora_activations_total across the fleet. Raise handshake_core_count.
       - alert: VuoraGatewayDegraded
         expr: max_over_time(vuora_availability{state="degraded"}[5m]) == 1
         labels: { severity: critical }

@@ -15,7 +15,8 @@ CommandAction define_status_options(CLI::App& command) {
   add_integer_option<std::uint32_t>(command, "--minutes", query.minute_count, "Length of the session's history")
       ->needs(session);
   add_integer_option<GatewayId>(command, "--gateway", query.gateway_id, "Show this gateway")->excludes(session);
-  command.add_option("--table", query.table_name, "Print only this table: gateways, sessions, ledger or history");
+  command.add_option("--table", query.table_name,
+                     "Print only this table: gateways, zones, sessions, ledger or history");
   options->add_options(command);
   return [options] {
     return options->run_operation([&](AdminClient& client) { print_status(client, options->query, options->format); });

@@ -8,6 +8,7 @@
 #include "platform/http/http_client.h"
 #include "platform/io/address.h"
 #include "platform/io/key_file.h"
+#include "platform/text/quote_text.h"
 
 namespace vuora {
 namespace {
@@ -97,7 +98,14 @@ void validate_storage_paths(const GatewayConfig& config) {
           config.archive));
 }
 
+void validate_zone(const std::string& key, const std::string& zone) {
+  require_condition(is_valid_zone(zone),
+                    fmt::format("{} must have at most {} letters, digits, hyphens, underscores and periods, got {}",
+                                key, kMaxZoneSize, quote_text(zone)));
+}
+
 void validate_fleet(const GatewayConfig& config) {
+  validate_zone("zone", config.core.zone);
   for (const FleetMember& member : config.gateways) {
     const std::string suffix = fmt::format(" of gateway {}", member.addresses.gateway_id);
     validate_advertised_address("desktop_address" + suffix, member.addresses.desktop_address);
@@ -105,7 +113,11 @@ void validate_fleet(const GatewayConfig& config) {
     validate_advertised_address("peer_address" + suffix, member.peer_address);
     require_condition(std::ranges::count(config.gateways, member.peer_address, &FleetMember::peer_address) == 1,
                       fmt::format("peer_address{} must be unique, got {} twice", suffix, member.peer_address));
+    validate_zone("zone" + suffix, member.zone);
     const FleetMember local = config.get_local_member();
+    require_condition(member.addresses.gateway_id != config.core.gateway_id || member.zone == local.zone,
+                      fmt::format("the [[gateways]] entry for gateway_id {} must have this gateway's zone {}, got {}",
+                                  config.core.gateway_id, quote_text(local.zone), quote_text(member.zone)));
     require_condition(member.addresses.gateway_id != config.core.gateway_id || member == local,
                       fmt::format("the [[gateways]] entry for gateway_id {} must have this gateway's advertised "
                                   "addresses: desktop {}, client {}, peer {}",

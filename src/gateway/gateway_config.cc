@@ -41,6 +41,7 @@ std::vector<Setting> declare_settings(GatewayConfig& config) {
   GatewayCoreConfig& core = config.core;
   return {
       {"gateway_id", bind_number(core.gateway_id, 0, kMaxGatewayId), "Identifier, unique in the fleet"},
+      {"zone", bind_string(core.zone), "Failure domain, such as an availability zone or a rack"},
       {"data_directory", bind_path(config.data_directory), "Directory of the ledger log and the policy table"},
       {"key_file", bind_path(config.key_file), "Cluster key file, from `vuora key generate`"},
       {"uplink_mbps", bind_number(config.uplink_mbps, 1, 400'000), "Wire rate of the uplink"},
@@ -102,6 +103,7 @@ FleetMember read_member(TomlTable& table) {
   member.addresses.desktop_address = table.read_string("desktop_address").value_or("");
   member.addresses.client_address = table.read_string("client_address").value_or("");
   member.peer_address = table.read_string("peer_address").value_or("");
+  member.zone = table.read_string("zone").value_or("");
   table.reject_unknown_keys();
   table.require_keys({"id", "desktop_address", "client_address", "peer_address"});
   return member;
@@ -124,7 +126,8 @@ std::vector<FleetMember> read_static_members(TomlTable& root) {
 
 FleetMember GatewayConfig::get_local_member() const {
   return {{core.gateway_id, desktop.get_advertised_address(), client.get_advertised_address()},
-          peer.get_advertised_address()};
+          peer.get_advertised_address(),
+          core.zone};
 }
 
 std::vector<SettingHelp> list_gateway_settings() {

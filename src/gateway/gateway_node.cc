@@ -90,7 +90,14 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
   replicator_.emplace(policy_, fleet_, !directory_.has_value(), config.archive,
                       [this](std::optional<SessionId> session_id) { data_plane_->check_access(session_id); });
   data_plane_.emplace(create_data_plane_config(config, create_tracer, audit_log_), policy_, ledger_.get_sink());
-  if (fleet_.get_member_count() > 1) publish_members();
+  {
+    const std::scoped_lock lock(publication_mutex_);  // The gossip's thread publishes at once.
+    has_fleet_list_ = fleet_.get_member_count() > 1;
+    load_gossip_.emplace(
+        fleet_, policy_, [this] { return data_plane_->get_core().get_coarse_load(get_monotonic_time()); },
+        [this] { publish_members(); });
+  }
+  publish_members();
   start_servers(config);
   run_announcer_.emplace(fleet_, policy_, ledger_.get_local_run());
   if (!directory_) return;
@@ -165,7 +172,8 @@ GatewaySnapshot GatewayNode::create_snapshot() {
           .is_policy_synchronized = policy_.is_serving(),
           .awaited_gateway_ids = replicator_->list_awaited_peers(),
           .policy_entry_count = policy_.get_entry_count(),
-          .policy_reconciliation_age = replicator_->get_reconciliation_age()};
+          .policy_reconciliation_age = replicator_->get_reconciliation_age(),
+          .dials = data_plane_->get_dial_counters()};
 }
 
 void GatewayNode::start_drain() {
@@ -179,14 +187,16 @@ void GatewayNode::set_members(const std::vector<FleetMember>& members) {
   if (replicator_) replicator_->update_holders();
   if (ledger_peers_) ledger_peers_->add_members(fleet_.get_members());
   if (member_save_task_) member_save_task_->request_iteration();
-  if (data_plane_ && (had_peers || !members.empty())) publish_members();
+  if (!had_peers && members.empty()) return;
+  spdlog::info("the fleet has {} gateways", fleet_.get_member_count());
+  if (!load_gossip_) return;
+  has_fleet_list_ = true;
+  publish_members();
 }
 
 void GatewayNode::publish_members() {
-  std::vector<FleetEntry> gateways;
-  for (FleetMember& member : fleet_.get_members()) gateways.push_back({.addresses = std::move(member.addresses)});
-  spdlog::info("the fleet has {} gateways", gateways.size());
-  data_plane_->get_core().set_membership(std::move(gateways));
+  const std::scoped_lock lock(publication_mutex_);
+  if (has_fleet_list_) data_plane_->get_core().set_membership(load_gossip_->list_entries());
 }
 
 void GatewayNode::start_servers(const GatewayConfig& config) {
@@ -209,6 +219,9 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
       [this](const MirrorUpdate& update) {
         ledger_.store_mirror_update(update);
         return PeerReply{};
+      },
+      [this](const LoadExchange& exchange) {
+        return PeerReply{.load_changes = load_gossip_->handle_exchange(exchange)};
       },
       [this](const GatewayRequest& request) { return status_service_.handle_request(request); }};
   peer_server_.emplace(config.peer.bind_address, config.core.gateway_id, policy_,

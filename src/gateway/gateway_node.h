@@ -9,6 +9,7 @@
 #include "gateway/directory/etcd_directory.h"
 #include "gateway/ledger_peer_list.h"
 #include "gateway/ledger_pusher.h"
+#include "gateway/load_gossip.h"
 #include "gateway/mirror_sender.h"
 #include "gateway/run_announcer.h"
 
@@ -62,6 +63,10 @@ class GatewayNode final : public ManagedGateway {
   std::shared_ptr<void> peer_lister_guard_;     // Ends the ledger's calls of list_ledger_peers.
   std::optional<PolicyReplicator> replicator_;
   std::optional<DataPlane> data_plane_;
+  std::mutex publication_mutex_;
+  // A gateway that knows only itself must not replace the list that its sessions already have.
+  std::atomic<bool> has_fleet_list_ = false;
+  std::optional<LoadGossip> load_gossip_;
   std::optional<EtcdDirectory> directory_;
   std::optional<PeriodicTask> member_save_task_;
   std::optional<UnregisteredPeerMonitor> peer_monitor_;

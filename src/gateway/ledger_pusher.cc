@@ -1,13 +1,19 @@
 #include "gateway/ledger_pusher.h"
 
+#include <thread>
+
 #include "gateway/peer_hosts.h"
 #include "platform/io/clock.h"
 
 namespace vuora {
 namespace {
 
-/// They are called together, so that a silent one delays nothing.
-constexpr std::size_t kLedgerPushPeerCount = 2;
+/// The records of connections that close within this time share a call. It is a fifth of the 100 ms that the loss of a
+/// host may leave in doubt.
+constexpr Duration kMinPushInterval = 20ms;
+/// A choice is renewed after this long, because a more distant gateway may have joined.
+constexpr Duration kPeerSelectionInterval = 5s;
+constexpr Duration kMinReturnInterval = 200ms;
 constexpr Duration kReturnRetryInterval = 1s;
 constexpr Duration kReturnTimeout = 1h;
 /// About 5 MB.
@@ -16,39 +22,68 @@ constexpr std::size_t kMaxPendingReturnCount = 16'384;
 }  // namespace
 
 LedgerPusher::LedgerPusher(const Fleet& fleet, const PolicyStore& policy)
-    : fleet_(fleet),
-      policy_(policy),
-      return_thread_("ledger-return",
-                     [this] {
-                       return_client_records();
-                       return kReturnRetryInterval;
-                     }),
-      thread_("ledger-push", [this] {
-        push_entries();
-        return Duration{1h};
-      }) {}
+    : fleet_(fleet), policy_(policy), return_thread_("ledger-return", [this] {
+        return_client_records();
+        return kReturnRetryInterval;
+      }) {
+  for (Replica& replica : replicas_) {
+    replica.thread.emplace("ledger-push", [this, &replica] {
+      push_entries(replica);
+      return Duration{1h};
+    });
+  }
+}
+
+LedgerPusher::~LedgerPusher() {
+  for (Replica& replica : replicas_) replica.thread.reset();
+}
 
 void LedgerPusher::queue_entries(const std::vector<LedgerEntry>& entries) {
   const Timestamp expiry_time = get_monotonic_time() + kReturnTimeout;
   const std::scoped_lock lock(mutex_);
   for (const LedgerEntry& entry : entries) {
     if (entry.gateway) {
-      entries_.push_back(entry);
-      thread_.request_iteration();
+      for (Replica& replica : replicas_) replica.entries.push_back(entry);
     } else {
       returns_.push_back({entry.client.value(), expiry_time});
       return_thread_.request_iteration();
     }
   }
+  for (Replica& replica : replicas_) {
+    if (!replica.entries.empty()) replica.thread->request_iteration();
+  }
 }
 
-void LedgerPusher::push_entries() {
+std::optional<FleetMember> LedgerPusher::select_peer(Replica& replica, bool has_failed) {
+  const std::scoped_lock lock(mutex_);
+  const Timestamp now = get_monotonic_time();
+  if (replica.peer && !has_failed && now < replica.selection_time + kPeerSelectionInterval &&
+      fleet_.has_member(replica.peer->addresses.gateway_id)) {
+    return replica.peer;
+  }
+  const std::optional<FleetMember> failed_peer = has_failed ? replica.peer : std::nullopt;
+  replica.peer.reset();
+  replica.selection_time = now;
+  // The first copy gets the most distant gateway, even if the second has it.
+  for (FleetMember& peer : list_peers_by_distance(fleet_)) {
+    if (peer == failed_peer || peer == replicas_.front().peer) continue;
+    if (peer == replicas_.back().peer) replicas_.back().peer.reset();
+    return replica.peer = std::move(peer);
+  }
+  return std::nullopt;
+}
+
+void LedgerPusher::push_entries(Replica& replica) {
   std::unique_lock lock(mutex_);
-  if (entries_.empty()) return;
-  const PeerRequest request = LedgerPush{std::exchange(entries_, {})};
+  if (replica.entries.empty()) return;
+  const PeerRequest request = LedgerPush{std::exchange(replica.entries, {})};
   lock.unlock();
-  call_members(sample_peers_across_hosts(fleet_, kLedgerPushPeerCount),
-               [&](const FleetMember& peer) { call_peer(peer, policy_, request); });
+  for (const bool has_failed : {false, true}) {
+    const std::optional<FleetMember> peer = select_peer(replica, has_failed);
+    if (peer && call_members({&*peer, 1}, [&](const FleetMember& member) { call_peer(member, policy_, request); }) > 0)
+      break;
+  }
+  std::this_thread::sleep_for(kMinPushInterval);
 }
 
 void LedgerPusher::return_client_records() {
@@ -73,6 +108,8 @@ void LedgerPusher::return_client_records() {
   lock.lock();
   returns_.insert(returns_.begin(), returns.begin(), returns.end());
   while (returns_.size() > kMaxPendingReturnCount) returns_.pop_front();
+  lock.unlock();
+  std::this_thread::sleep_for(kMinReturnInterval);
 }
 
 }  // namespace vuora

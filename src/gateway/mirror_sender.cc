@@ -48,7 +48,8 @@ void MirrorSender::report_interruption() {
 }
 
 std::vector<FleetMember> MirrorSender::sample_candidates() const {
-  std::vector<FleetMember> candidates = fleet_.sample_peers();
+  std::vector<FleetMember> candidates = list_peers_by_distance(fleet_);
+  std::ranges::reverse(candidates);
   std::erase_if(candidates, [this](const FleetMember& peer) {
     return has_other_host_address(fleet_, peer) != (host_ == MirrorHost::other);
   });
@@ -56,7 +57,7 @@ std::vector<FleetMember> MirrorSender::sample_candidates() const {
 }
 
 void MirrorSender::replace_removed_mirror() {
-  if (candidates_.empty() || fleet_.get_peer_ids().contains(candidates_.back().addresses.gateway_id)) return;
+  if (candidates_.empty() || fleet_.has_member(candidates_.back().addresses.gateway_id)) return;
   std::vector<FleetMember> candidates = sample_candidates();
   if (candidates.empty()) {
     enable_local_sender();

@@ -6,8 +6,8 @@
 
 namespace vuora {
 
-/// Sends this gateway's slots to the RecordMirror of a gateway on another host, and changes to another if that one
-/// fails. Once no such gateway has answered, it also keeps a mirror on the local host.
+/// Sends this gateway's slots to the RecordMirror of a gateway on another host, in another zone if it can, and changes
+/// to another if that one fails. Once no such gateway has answered, it also keeps a mirror on the local host.
 class MirrorSender {
  public:
   using SlotReader = std::function<std::vector<LedgerEntry>()>;

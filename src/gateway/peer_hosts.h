@@ -12,13 +12,12 @@ namespace vuora {
   return get_host(peer.peer_address) != get_host(fleet.get_local_member().peer_address);
 }
 
-/// Returns up to `max_count` random peers. The first is on another host, if any peer is.
-[[nodiscard]] inline std::vector<FleetMember> sample_peers_across_hosts(const Fleet& fleet, std::size_t max_count) {
+/// Returns the peers in random order, but first those on another host in another zone, then those on another host.
+[[nodiscard]] inline std::vector<FleetMember> list_peers_by_distance(const Fleet& fleet) {
   std::vector<FleetMember> peers = fleet.sample_peers();
-  const auto remote_peer =
-      std::ranges::find_if(peers, [&](const FleetMember& peer) { return has_other_host_address(fleet, peer); });
-  if (remote_peer != peers.end()) std::rotate(peers.begin(), remote_peer, peers.end());
-  peers.resize(std::min(peers.size(), max_count));
+  std::ranges::stable_partition(peers,
+                                [&](const FleetMember& peer) { return peer.zone != fleet.get_local_member().zone; });
+  std::ranges::stable_partition(peers, [&](const FleetMember& peer) { return has_other_host_address(fleet, peer); });
   return peers;
 }
 

@@ -15,7 +15,8 @@ RunAnnouncer::RunAnnouncer(const Fleet& fleet, const PolicyStore& policy, Gatewa
 
 Duration RunAnnouncer::announce_run() {
   if (informed_ids_.size() >= kInformedPeerCount) return 24h;
-  std::vector<FleetMember> peers = sample_peers_across_hosts(fleet_, kInformedPeerCount);
+  std::vector<FleetMember> peers = list_peers_by_distance(fleet_);
+  peers.resize(std::min(peers.size(), kInformedPeerCount));
   std::erase_if(peers, [&](const FleetMember& peer) { return informed_ids_.contains(peer.addresses.gateway_id); });
   std::mutex mutex;
   call_members(peers, [&](const FleetMember& peer) {

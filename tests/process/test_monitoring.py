@@ -129,6 +129,11 @@ def test_each_alert_fires_on_its_fault_and_no_other(fleet, tmp_path):
         "VuoraLedgerLogCorrupt": {"vuora_ledger_corrupt_segments_total": "1+0x30"},
         "VuoraResumeSlow": {"vuora_slow_resumes_total": increasing},
         "VuoraGatewayDown": {'up{job="vuora"}': "0+0x30"},
+        "VuoraZoneLossNotSurvived": {
+            "vuora_active_sessions": "1001+0x30",
+            'vuora_usable_slots{gateway_zone="east"}': "2000+0x30",
+        },
+        "VuoraDialsRefused": {'vuora_dials_total{purpose="login",result="busy"}': increasing},
         "VuoraGatewayDegraded": {'vuora_availability{state="degraded"}': "0+0x17 1 0+0x11"},
         "VuoraUplinkReduced": {"vuora_uplink_effective_bytes_per_second": "12500000+0x30"},
         "VuoraStandbyMissing": {"vuora_sessions_without_standby": "1+0x30"},

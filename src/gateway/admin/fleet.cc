@@ -152,6 +152,11 @@ std::size_t Fleet::get_member_count() const {
   return members_.size();
 }
 
+bool Fleet::has_member(GatewayId gateway_id) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::binary_search(members_, gateway_id, {}, get_member_id);
+}
+
 std::set<GatewayId> Fleet::get_peer_ids() const {
   const std::scoped_lock lock(mutex_);
   std::set<GatewayId> ids;

@@ -55,6 +55,7 @@ class Fleet {
   /// Returns the members in id order.
   [[nodiscard]] std::vector<FleetMember> get_members() const;
   [[nodiscard]] std::size_t get_member_count() const;
+  [[nodiscard]] bool has_member(GatewayId gateway_id) const;
   [[nodiscard]] std::set<GatewayId> get_peer_ids() const;
   [[nodiscard]] WallTime get_change_time() const;
   /// Returns up to `max_count` other members, chosen and ordered at random.

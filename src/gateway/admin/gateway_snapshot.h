@@ -21,6 +21,7 @@ struct GatewaySnapshot {
   std::set<GatewayId> awaited_gateway_ids;
   std::size_t policy_entry_count = 0;
   Duration policy_reconciliation_age{};
+  DialCounters dials;
 };
 
 }  // namespace vuora

@@ -63,6 +63,28 @@ void add_session_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
                      status.counters.rejection_counts);
 }
 
+void add_dial_metrics(MetricList& metrics, const DialCounters& dials) {
+  metrics.add_family("dials_total", "Dials with a valid token. `result` is admitted, or the reason of the refusal.");
+  for (const DialPurpose purpose : kEnumValues<DialPurpose>) {
+    const auto add_result = [&](std::string_view result, std::uint64_t count) {
+      metrics.add_series({{"purpose", std::string(get_enum_name(purpose))}, {"result", std::string(result)}}, count);
+    };
+    add_result("admitted", dials.admitted_counts[purpose]);
+    for (const RefusalReason reason : kEnumValues<RefusalReason>)
+      add_result(get_enum_name(reason), dials.refused_counts[reason][purpose]);
+  }
+}
+
+void add_zone_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
+  const bool takes_sessions = accepts_moves(get_gateway_state(snapshot));
+  // Service discovery often sets a label `zone`.
+  const std::vector<ClientMetric::Label> labels{{"gateway_zone", snapshot.config.zone}};
+  metrics.add_family("usable_slots", "max_sessions, or 0 while the gateway takes no session.");
+  metrics.add_series(labels, takes_sessions ? snapshot.config.max_sessions : 0);
+  metrics.add_family("usable_bytes_per_second", "The pacing rate, or 0 while the gateway takes no session.");
+  metrics.add_series(labels, takes_sessions ? snapshot.status.uplink.pacing_rate.bytes_per_second : 0);
+}
+
 void add_uplink_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
   const UplinkStatus& uplink = snapshot.status.uplink;
   metrics.add_value("uplink_capacity_bytes_per_second", "Configured wire rate of the uplink.",
@@ -174,6 +196,8 @@ void add_fleet_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
 std::string format_metrics(const GatewaySnapshot& snapshot) {
   MetricList metrics;
   add_session_metrics(metrics, snapshot);
+  add_dial_metrics(metrics, snapshot.dials);
+  add_zone_metrics(metrics, snapshot);
   add_uplink_metrics(metrics, snapshot);
   add_queue_delay_histogram(metrics, snapshot.status.counters);
   add_frame_metrics(metrics, snapshot.status.counters, snapshot.ledger);

@@ -1,24 +1,24 @@
 #pragma once
 
-// Calls between gateways: one request and one reply per TLS connection. The pre-shared key is derived from a key of
-// the key file under a label of its own, so no session token opens this port, and a wiped gateway still can.
-//
-// Only after a MirrorUpdate does the connection stay open for another request.
-//
-// A release may append fields to a request or to PeerReply. Older releases ignore them, and in an older release's
-// message they decode as zero, empty or unset.
+// Calls between gateways. A TLS connection carries one call at a time, and stays open for the next until it is idle.
+// The pre-shared key is derived from a key of the key file under a label of its own, so no session token opens this
+// port, and a wiped gateway still can.
 
 #include <atomic>
 #include <variant>
 
 #include "core/ledger/record_mirror.h"
 #include "gateway/admin/ledger_messages.h"
+#include "gateway/admin/peer_errors.h"
 #include "gateway/admin/policy_store.h"
 #include "gateway/directory/fleet_member.h"
-#include "platform/io/thread_group.h"
+#include "gateway/directory/load_table.h"
+#include "platform/io/connection_server.h"
 #include "platform/io/tls_acceptor.h"
 
 namespace vuora {
+
+class PeerMessageStream;
 
 /// The peer merges `entries`, and replies once they are on its disk. The reply has those whose time must rise.
 struct PolicyPush {
@@ -49,13 +49,14 @@ struct GatewayRequest {
   std::optional<GatewayId> stopping_gateway_id;  // The caller's, if it is about to leave the directory and exit.
 };
 
-/// The peer adds the entries to its ledger. Release 0.2.0 closes the connection, as it does for a MirrorUpdate.
+/// The peer adds the entries to its ledger.
 struct LedgerPush {
   std::vector<LedgerEntry> entries;
   std::optional<GatewayRun> run;  // Sent instead of `entries`. See GatewayRunList.
 };
 
-using PeerRequest = std::variant<PolicyPush, PolicyPull, GatewayRequest, LedgerRequest, LedgerPush, MirrorUpdate>;
+using PeerRequest =
+    std::variant<PolicyPush, PolicyPull, GatewayRequest, LedgerRequest, LedgerPush, MirrorUpdate, LoadExchange>;
 
 struct PeerReply {
   std::string error;  // Empty on success.
@@ -65,7 +66,7 @@ struct PeerReply {
   std::vector<LedgerEntry> ledger_entries;                  // For get_session and LedgerRequest.
   bool is_synchronized = false;                             // For PolicyPull, as is the next.
   std::optional<std::vector<GatewayId>> previous_peer_ids;  // Set while it catches up, unless its disk was empty.
-  std::optional<GatewayId> gateway_id;                      // PeerServer sets it. Unset in release 0.2.0.
+  std::optional<GatewayId> gateway_id;                      // PeerServer sets it.
   std::int64_t wall_time_ns = 0;                            // For PolicyPush and PolicyPull. 0 in release 0.2.0.
   std::vector<SessionId> active_session_ids;                // For GatewayRequest, as are the next two.
   std::vector<SessionId> standby_session_ids;               // Those with both ends attached.
@@ -74,31 +75,12 @@ struct PeerReply {
   std::vector<Duration> entry_ages;                         // PolicyStore::get_entry_age of each queried entry.
   std::vector<GatewayId> accepted_peer_ids;                 // Taken as gone. For PolicyPull, as is the next.
   std::uint64_t host_record_id = 0;                         // HostChangeRecord::get_id. 0 in release 0.2.0.
-};
-
-/// The peer did not answer in time, so it may still be running.
-struct PeerTimeoutError : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
-/// The peer completed the handshake before it timed out.
-struct PeerReplyTimeoutError : PeerTimeoutError {
-  using PeerTimeoutError::PeerTimeoutError;
-};
-
-/// There is no route to the peer's host, or a firewall rejects the call with an ICMP error, so it too may still be
-/// running.
-struct PeerUnreachableError : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
-/// The peer answered with an error, so it is running.
-struct PeerReplyError : std::runtime_error {
-  using std::runtime_error::runtime_error;
+  std::optional<LoadChanges> load_changes;                  // For LoadExchange.
 };
 
 /// Blocks for at most a second per step, except for the reply to a LedgerRequest. Throws std::exception if the call
-/// fails, the peer reports an error, or another gateway than `peer` has its address.
+/// fails, the peer reports an error, or another gateway than `peer` has its address. If the peer closes a
+/// reused connection, `request` is sent again, so it must be idempotent.
 PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const PeerRequest& request);
 /// The same, with the keys of the key file, of which the peer must have one.
 PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys, const PeerRequest& request);
@@ -109,7 +91,7 @@ PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_ke
 using PeerConnection = std::function<void(MirrorUpdate)>;
 [[nodiscard]] PeerConnection open_peer_connection(const FleetMember& peer, const PolicyStore& policy);
 
-/// Answers each call on a thread of its own. Ledger queries have their own limit, so that blocked storage
+/// Answers each call without waiting for another. Ledger queries have their own limit, so that blocked storage
 /// leaves threads for the others.
 class PeerServer {
  public:
@@ -118,21 +100,22 @@ class PeerServer {
   /// Refuses the calls that are not for `gateway_id`. An exception from `handle_request` becomes the reply's error.
   PeerServer(const std::string& bind_address, GatewayId gateway_id, const PolicyStore& policy,
              RequestHandler handle_request);
-  ~PeerServer() { is_stopping_ = true; }
 
   [[nodiscard]] SocketAddress get_address() const { return acceptor_.get_address(); }
+  /// Returns the number of connections accepted since the start.
+  [[nodiscard]] std::uint64_t get_connection_count() const { return connection_count_; }
 
  private:
-  void start_call(AcceptedConnection connection);
-  void serve_connection(AcceptedConnection connection, bool has_own_thread);
-  PeerReply dispatch_request(const PeerRequest& request, bool has_own_thread);
+  void add_connection(AcceptedConnection connection);
+  void answer_request(PeerMessageStream& stream, const ClusterKey& peer_key, SessionId callee_id);
+  PeerReply dispatch_request(const PeerRequest& request);
 
   GatewayId gateway_id_;
   const PolicyStore& policy_;
   RequestHandler handle_request_;
   std::atomic<std::size_t> ledger_query_count_ = 0;
-  std::atomic<bool> is_stopping_ = false;
-  ThreadGroup calls_;
+  std::atomic<std::uint64_t> connection_count_ = 0;
+  ConnectionServer connections_;
   TlsAcceptor acceptor_;
 };
 

@@ -122,7 +122,8 @@ Json summarize_gateway(const GatewaySnapshot& snapshot) {
           {"share_mbps", status.uplink.share_per_weight.to_mbps()},
           {"uplink_mbps", snapshot.config.scheduler.uplink_rate.to_mbps()},
           {"effective_uplink_mbps", status.uplink.pacing_rate.to_mbps() / UplinkPacer::kPacingFraction},
-          {"pacing_constraint", get_enum_name(status.uplink.constraint)}};
+          {"pacing_constraint", get_enum_name(status.uplink.constraint)},
+          {"zone", snapshot.config.zone}};
 }
 
 Json describe_gateway(const GatewaySnapshot& snapshot) {
@@ -222,6 +223,7 @@ Json describe_fleet(const std::vector<Json>& summaries, std::size_t duplicate_se
     if (summary.contains("error")) continue;
     GatewayCapacity& load =
         loads.emplace_back(GatewayCapacity{summary.at("active_sessions"), 0, summary.at("offered_mbps")});
+    load.zone = summary.value("zone", "");
     // Only the sum over the gateways is used.
     const std::size_t removed_count = std::min(duplicate_session_count, load.active_session_count);
     load.active_session_count -= removed_count;
@@ -235,13 +237,18 @@ Json describe_fleet(const std::vector<Json>& summaries, std::size_t duplicate_se
     session_count += load.active_session_count;
     missing_standby_count += summary.at("missing_standbys").get<std::size_t>();
   }
-  return {{"reachable_gateways", loads.size()},
-          {"unreachable_gateways", summaries.size() - loads.size()},
-          {"active_sessions", session_count},
-          {"missing_standbys", missing_standby_count},
-          {"tolerated_gateway_failures", count_tolerated_failures(loads)},
-          {"degraded_gateways", degraded_count},
-          {"gateways", summaries}};
+  const Json zones = describe_zones(loads);
+  const auto is_loss_survived = [](const Json& zone) { return zone.at("survives_loss").get<bool>(); };
+  return {
+      {"reachable_gateways", loads.size()},
+      {"unreachable_gateways", summaries.size() - loads.size()},
+      {"active_sessions", session_count},
+      {"missing_standbys", missing_standby_count},
+      {"tolerated_gateway_failures", count_tolerated_failures(loads)},
+      {"degraded_gateways", degraded_count},
+      {"survives_zone_loss", zones.empty() ? Json() : Json(std::all_of(zones.begin(), zones.end(), is_loss_survived))},
+      {"gateways", summaries},
+      {"zones", zones}};
 }
 
 Json describe_session(SessionId session_id, const std::vector<Json>& connections,
@@ -266,6 +273,35 @@ Json describe_session(SessionId session_id, const std::vector<Json>& connections
   }
   report.update({{"history", minutes}, {"gateways", gateways}});
   return report;
+}
+
+Json describe_zones(const std::vector<GatewayCapacity>& gateways) {
+  GatewayCapacity fleet;
+  std::map<std::string, GatewayCapacity> zones;
+  for (const GatewayCapacity& gateway : gateways) {
+    for (GatewayCapacity* sum : {&fleet, &zones[gateway.zone]}) {
+      sum->active_session_count += gateway.active_session_count;
+      sum->max_sessions += gateway.max_sessions;
+      sum->offered_mbps += gateway.offered_mbps;
+      sum->pacing_mbps += gateway.pacing_mbps;
+    }
+  }
+  Json rows = Json::array();
+  if (zones.size() == 1 && zones.contains("")) return rows;
+  const std::size_t session_count = fleet.active_session_count;
+  const double needed_mbps = std::min(fleet.offered_mbps, static_cast<double>(session_count) * kMinSessionMbps);
+  for (const auto& [name, zone] : zones) {
+    const std::size_t remaining_slot_count = fleet.max_sessions - zone.max_sessions;
+    const std::size_t missing_slot_count = session_count - std::min(session_count, remaining_slot_count);
+    const double missing_mbps = std::max(needed_mbps - (fleet.pacing_mbps - zone.pacing_mbps), 0.0);
+    rows.push_back({{"zone", name},
+                    {"gateways", std::ranges::count(gateways, name, &GatewayCapacity::zone)},
+                    {"usable_slots", zone.max_sessions},
+                    {"missing_slots", missing_slot_count},
+                    {"missing_mbps", missing_mbps},
+                    {"survives_loss", remaining_slot_count > 0 && missing_slot_count == 0 && missing_mbps == 0}});
+  }
+  return rows;
 }
 
 std::size_t count_tolerated_failures(const std::vector<GatewayCapacity>& gateways) {

@@ -31,11 +31,16 @@ struct GatewayCapacity {
   std::size_t max_sessions = 0;  // 0 for a gateway that is draining, as is `pacing_mbps`.
   double offered_mbps = 0;
   double pacing_mbps = 0;
+  std::string zone{};
 };
 
 /// Returns how many gateways, whichever they are, can fail while the others have a slot for every session, and uplink
 /// for the offered load or for 4 Mbps per session, whichever is less.
 [[nodiscard]] std::size_t count_tolerated_failures(const std::vector<GatewayCapacity>& gateways);
+
+/// Returns a row for each zone, with what the other zones lack by the same rule if it fails. The gateways without a
+/// zone count as one zone. Returns no row if no gateway has a zone.
+[[nodiscard]] Json describe_zones(const std::vector<GatewayCapacity>& gateways);
 
 /// Returns false if a gateway in this summary `state` takes no session, whatever its load.
 [[nodiscard]] bool accepts_moves(std::string_view state);

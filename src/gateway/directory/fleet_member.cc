@@ -17,11 +17,19 @@ GatewayId parse_gateway_id(const nlohmann::ordered_json& value) {
 
 }  // namespace
 
+bool is_valid_zone(std::string_view zone) {
+  return zone.size() <= kMaxZoneSize && std::ranges::all_of(zone, [](unsigned char letter) {
+           return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
+         });
+}
+
 nlohmann::ordered_json describe_member(const FleetMember& member) {
-  return {{"gateway_id", member.addresses.gateway_id},
-          {"desktop_address", member.addresses.desktop_address},
-          {"client_address", member.addresses.client_address},
-          {"peer_address", member.peer_address}};
+  nlohmann::ordered_json description{{"gateway_id", member.addresses.gateway_id},
+                                     {"desktop_address", member.addresses.desktop_address},
+                                     {"client_address", member.addresses.client_address},
+                                     {"peer_address", member.peer_address}};
+  if (!member.zone.empty()) description["zone"] = member.zone;
+  return description;
 }
 
 nlohmann::ordered_json describe_members(const std::vector<FleetMember>& members) {
@@ -37,7 +45,11 @@ FleetMember parse_member(const nlohmann::ordered_json& description) {
     return address;
   };
   const GatewayId gateway_id = parse_gateway_id(description.at("gateway_id"));
-  return {{gateway_id, read_address("desktop_address"), read_address("client_address")}, read_address("peer_address")};
+  std::string zone = description.value("zone", "");
+  if (!is_valid_zone(zone)) throw std::runtime_error("zone is not a valid name");
+  return {{gateway_id, read_address("desktop_address"), read_address("client_address")},
+          read_address("peer_address"),
+          std::move(zone)};
 }
 
 std::set<GatewayId> parse_gateway_ids(std::string_view text) {

@@ -12,9 +12,15 @@ namespace vuora {
 struct FleetMember {
   GatewayAddresses addresses;
   std::string peer_address;  // host:port, TCP, for other gateways.
+  std::string zone{};        // Empty if the gateway has none.
 
   bool operator==(const FleetMember&) const = default;
 };
+
+inline constexpr std::size_t kMaxZoneSize = 63;
+
+/// Returns whether `zone` has at most kMaxZoneSize letters, digits, hyphens, underscores and periods.
+[[nodiscard]] bool is_valid_zone(std::string_view zone);
 
 // The JSON form is the same in etcd, in the cache and in the admin API.
 [[nodiscard]] nlohmann::ordered_json describe_member(const FleetMember& member);

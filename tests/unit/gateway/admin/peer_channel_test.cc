@@ -1,13 +1,9 @@
 #include "gateway/admin/peer_channel.h"
 
 #include <gmock/gmock.h>
-#include <poll.h>
 
-#include "core/protocol/codec.h"
 #include "platform/io/address.h"
 #include "platform/io/key_file.h"
-#include "platform/io/record_stream.h"
-#include "platform/io/tcp_socket.h"
 #include "support/temporary_directory.h"
 #include "support/wait_until.h"
 
@@ -54,37 +50,33 @@ TEST_F(PeerChannelTest, RefusesACallForAnotherGateway) {
   EXPECT_EQ(call_peer(create_member(kServerId, server.get_address()), keys, PolicyPush{}).gateway_id, kServerId);
 }
 
-TEST_F(PeerChannelTest, VerifiesTheIdOfRelease020) {
-  struct LegacyReply {
-    std::string error;
-    std::string json = R"({"gateway_id":3})";
-    bool has_digests = false;
-    std::vector<int> entries;
-    std::vector<int> ledger_entries;
-    bool is_synchronized = true;
-    bool has_previous_peer_ids = false;
-  };
-  std::atomic<int> drain_count = 0;
-  const auto find_key = [&](std::uint32_t key_id) {
-    return ClusterKey{key_id, derive_secret(keys.front().secret, "vuora peer", {})};
-  };
-  const TlsAcceptor server(resolve_address("127.0.0.1:0"), Role::client, find_key, [&](AcceptedConnection connection) {
-    BufferPool pool;
-    RecordStream stream(std::move(connection.socket), connection.secrets.stream, 4'096, pool);
-    ASSERT_TRUE(wait_for_socket(stream.get_socket(), POLLIN, get_monotonic_time() + kTestTimeout));
-    ByteVector scratch(4'096);
-    stream.receive_records(scratch, [&](StreamRecord record) {
-      const PeerRequest request = Decoder(record.body.get_bytes()).decode_value<PeerRequest>().value();
-      const auto* gateway_request = std::get_if<GatewayRequest>(&request);
-      if (gateway_request != nullptr && gateway_request->operation == GatewayOperation::start_drain) ++drain_count;
-    });
-    stream.queue_message(Encoder().encode_message(LegacyReply{}));
-    stream.flush_output();
-  });
-  EXPECT_TRUE(call_peer(create_member(kServerId, server.get_address()), keys, PolicyPull{}).is_synchronized);
-  expect_wrong_callee(server.get_address(), LedgerRequest{});
-  expect_wrong_callee(server.get_address(), GatewayRequest{GatewayOperation::start_drain});
-  EXPECT_EQ(drain_count, 0);
+TEST_F(PeerChannelTest, ReusesOneConnectionForSuccessiveCalls) {
+  const PeerServer server("127.0.0.1:0", kServerId, *policy, [](const PeerRequest&) { return PeerReply{}; });
+  const FleetMember peer = create_member(kServerId, server.get_address());
+  for (int count = 0; count < 20; ++count) call_peer(peer, keys, GatewayRequest{});
+  EXPECT_EQ(server.get_connection_count(), 1);
+}
+
+TEST_F(PeerChannelTest, ReconnectsToRestartedPeer) {
+  const auto create_reply = [](const PeerRequest&) { return PeerReply{}; };
+  std::optional<PeerServer> server(std::in_place, "127.0.0.1:0", kServerId, *policy, create_reply);
+  const FleetMember peer = create_member(kServerId, server->get_address());
+  call_peer(peer, keys, GatewayRequest{});
+  server.emplace(peer.peer_address, kServerId, *policy, create_reply);
+  EXPECT_NO_THROW(call_peer(peer, keys, GatewayRequest{}));
+  server.reset();
+  EXPECT_THROW(call_peer(peer, keys, GatewayRequest{}), std::runtime_error);
+}
+
+TEST_F(PeerChannelTest, ReusesNoConnectionWhoseKeyEitherSideHasLost) {
+  const PeerServer server("127.0.0.1:0", kServerId, *policy, [](const PeerRequest&) { return PeerReply{}; });
+  const FleetMember peer = create_member(kServerId, server.get_address());
+  call_peer(peer, keys, GatewayRequest{});
+  const std::vector<ClusterKey> new_keys{generate_cluster_key(2)};
+  EXPECT_THROW(call_peer(peer, new_keys, GatewayRequest{}), std::runtime_error);
+  write_key_file(directory.get_path() / "cluster.key", new_keys);
+  policy->load_key_file(directory.get_path() / "cluster.key");
+  EXPECT_THROW(call_peer(peer, keys, GatewayRequest{}), std::runtime_error);
 }
 
 TEST_F(PeerChannelTest, TriesEveryFileKey) {

@@ -11,6 +11,23 @@ namespace {
 
 using testing::HasSubstr;
 
+TEST(ZoneLossTest, NamesWhatTheOtherZonesLack) {
+  std::vector<GatewayCapacity> gateways;
+  for (int index = 0; index < 40; ++index) gateways.push_back({665, 1'000, 3'000, 9'600, std::to_string(index % 3)});
+  const Json zones = describe_zones(gateways);
+  ASSERT_EQ(zones.size(), 3U);
+  EXPECT_EQ(zones[0]["gateways"], 14);
+  EXPECT_EQ(zones[0]["missing_slots"], 600);
+  EXPECT_EQ(zones[0]["survives_loss"], false);
+  EXPECT_EQ(zones[1]["survives_loss"], true);
+  EXPECT_EQ(describe_zones({{100, 1'000, 900, 960, "a"}, {0, 1'000, 0, 96, "b"}})[0]["missing_mbps"], 304);
+}
+
+TEST(ZoneLossTest, IsUnknownWithoutZonesAndNotSurvivedByOneZone) {
+  EXPECT_TRUE(describe_zones({{0, 1'000, 0, 960}, {0, 1'000, 0, 960}}).empty());
+  EXPECT_EQ(describe_zones({{0, 1'000, 0, 960, "a"}, {0, 1'000, 0, 960, "a"}})[0]["survives_loss"], false);
+}
+
 TEST(ToleratedFailuresTest, IsLimitedBySlots) {
   EXPECT_EQ(count_tolerated_failures(std::vector(40, GatewayCapacity{750, 1'000, 3'000, 9'600})), 10U);
   EXPECT_EQ(count_tolerated_failures(std::vector(40, GatewayCapacity{751, 1'000, 3'000, 9'600})), 9U);
