@@ -1,12 +1,11 @@
 #include "gateway/data_plane.h"
 
-#include <linux/filter.h>
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
 
 #include <cmath>
 
-#include "core/protocol/datagram_prefix.h"
+#include "gateway/shard_steering.h"
 #include "gateway/worker_pool.h"
 #include "platform/io/clock.h"
 #include "platform/io/process_settings.h"
@@ -18,22 +17,6 @@ namespace {
 /// A thread usually carries two such workers. They get one each when small messages, such as audio, double their load.
 constexpr WireRate kRatePerShard = WireRate::from_mbps(1'250);
 constexpr double kSessionsPerShard = 250;
-
-/// Makes the kernel deliver each datagram to the socket of GatewayCore::get_shard_index.
-void attach_steering_program(int socket, std::size_t shard_count) {
-  std::array<sock_filter, 8> instructions{{
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kSessionIdOffset),
-      BPF_STMT(BPF_MISC | BPF_TAX, 0),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kSessionIdOffset + 4),
-      BPF_STMT(BPF_ALU | BPF_XOR | BPF_X, 0),
-      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, GatewayCore::kShardHashMultiplier),
-      BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, GatewayCore::kShardHashShift),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, static_cast<std::uint32_t>(shard_count)),
-      BPF_STMT(BPF_RET | BPF_A, 0),
-  }};
-  set_socket_option(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
-                    sock_fprog{.len = instructions.size(), .filter = instructions.data()});
-}
 
 void set_dscp(int socket, int dscp) {
   const int traffic_class = dscp << 2;  // The low two bits are for ECN.

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "core/protocol/codec.h"
+#include "core/session/gateway/shard_hash.h"
 
 namespace vuora {
 
@@ -53,8 +54,7 @@ Membership GatewayCore::get_membership(Role role) const {
 void GatewayCore::start_drain() { is_draining_ = true; }
 
 std::size_t GatewayCore::get_shard_index(SessionId session_id) const {
-  const auto folded_id = static_cast<std::uint32_t>(session_id ^ (session_id >> 32));
-  return ((folded_id * kShardHashMultiplier) >> kShardHashShift) % config_.shard_count;
+  return compute_shard_index(session_id, config_.shard_count);
 }
 
 bool GatewayCore::acquire_session_slot() {

@@ -31,10 +31,7 @@ class GatewayCore {
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   [[nodiscard]] std::size_t get_active_session_count() const { return active_session_count_; }
 
-  /// The socket steering program repeats this function: xor of both halves, multiply, shift, modulo.
   [[nodiscard]] std::size_t get_shard_index(SessionId session_id) const;
-  static constexpr std::uint32_t kShardHashMultiplier = 0x9e3779b1;
-  static constexpr std::uint32_t kShardHashShift = 16;
 
   /// Takes one of the `max_sessions` slots. Returns false if the gateway is full or draining.
   [[nodiscard]] bool acquire_session_slot();
