@@ -7,8 +7,7 @@ local FRAGMENT_TYPES = { [0x01] = true, [0x05] = true, [0x06] = true, [0x07] = t
 local CLIENT_TYPES = { [0x11] = true, [0x12] = true, [0x13] = true }
 local IPV6_FLAG = 0x08
 local BASE_SIZE_FLAG = 0x40
-local PASS_THROUGH_FLAG = 0x80
-local TYPE_MASK = 0xff - IPV6_FLAG - BASE_SIZE_FLAG - PASS_THROUGH_FLAG
+local TYPE_MASK = 0xff - IPV6_FLAG - BASE_SIZE_FLAG
 local TAG_SIZE = 16
 local TYPE_NAMES = {
   [0x01] = "Fragment",
@@ -28,7 +27,6 @@ local TYPE_NAMES = {
 local fields = {
   type = ProtoField.uint8("vuora.type", "Type", base.DEC, TYPE_NAMES, TYPE_MASK),
   ipv6 = ProtoField.bool("vuora.ipv6", "Counted with IPv6 overhead", 8, nil, IPV6_FLAG),
-  pass_through = ProtoField.bool("vuora.pass_through", "The tag covers only the headers", 8, nil, PASS_THROUGH_FLAG),
   session_id = ProtoField.uint64("vuora.session_id", "Session id"),
   nonce = ProtoField.uint32("vuora.nonce", "Nonce"),
   sequence = ProtoField.uint24("vuora.sequence", "Sequence number"),
@@ -65,7 +63,6 @@ function vuora.dissector(buffer, packet_info, root)
   local tree = root:add(vuora, buffer())
   tree:add(fields.type, buffer(0, 1))
   tree:add(fields.ipv6, buffer(0, 1))
-  tree:add(fields.pass_through, buffer(0, 1))
 
   local layout = CLIENT_TYPES[datagram_type] and CLIENT_LAYOUT or CONTROL_LAYOUT
   local offset = add_fields(layout, buffer, 1, packet_info, tree)

@@ -7,6 +7,9 @@
 //   variant                        alternative index, then the value
 //   string, bytes, list, array     element count, then the elements
 //   struct                         its members, in declaration order
+//   extensible struct              size in bytes, then its members without the unset optionals at the end
+// Each alternative of a MessageVariant is extensible, and so is a struct that declares `kIsExtensible`. The decoder
+// skips members that it does not know, and leaves absent ones at their defaults.
 // An array accepts fewer elements than it holds, so an EnumArray stays readable after its enumeration grows.
 
 #include <algorithm>
@@ -21,6 +24,7 @@
 #include "core/base/bytes.h"
 #include "core/base/enum.h"
 #include "core/base/units.h"
+#include "core/protocol/message_variant.h"
 
 namespace vuora {
 namespace codec_detail {
@@ -39,10 +43,39 @@ template <typename T>
 concept Resizable = requires(T value) { value.clear(); };
 template <typename T>
 concept Versioned = requires { T::kFirstVersion; };
+template <typename T>
+concept Extensible = T::kIsExtensible;
+template <typename T>
+concept Messages = Variant<T> && std::same_as<boost::mp11::mp_back<T>, UnknownMessage>;
 
 }  // namespace codec_detail
 
 /// Appends the encoding of `value` to `output`.
+template <typename T>
+void encode_value(const T& value, ByteVector& output);
+
+template <typename T>
+void encode_extensible_struct(const T& value, ByteVector& output) {
+  output.push_back(0);
+  const std::size_t start_offset = output.size();
+  std::size_t end_offset = start_offset;
+  boost::pfr::for_each_field(value, [&]<typename Member>(const Member& member) {
+    encode_value(member, output);
+    if constexpr (codec_detail::Optional<Member>) {
+      if (!member) return;
+    }
+    end_offset = output.size();
+  });
+  output.resize(end_offset);
+  const std::size_t size = end_offset - start_offset;
+  output[start_offset - 1] = static_cast<std::uint8_t>(size);
+  if (size < 0x80) return;
+  output[start_offset - 1] |= 0x80;
+  ByteVector high_bits;
+  encode_value(size >> 7, high_bits);
+  output.insert(output.begin() + static_cast<std::ptrdiff_t>(start_offset), high_bits.begin(), high_bits.end());
+}
+
 template <typename T>
 void encode_value(const T& value, ByteVector& output) {
   if constexpr (std::unsigned_integral<T> || std::is_enum_v<T>) {
@@ -61,6 +94,11 @@ void encode_value(const T& value, ByteVector& output) {
   } else if constexpr (codec_detail::Optional<T>) {
     encode_value(value.has_value(), output);
     if (value) encode_value(*value, output);
+  } else if constexpr (codec_detail::Messages<T>) {
+    encode_value(value.index(), output);
+    std::visit([&](const auto& message) { encode_extensible_struct(message, output); }, value);
+  } else if constexpr (codec_detail::Extensible<T>) {
+    encode_extensible_struct(value, output);
   } else if constexpr (codec_detail::Variant<T>) {
     encode_value(value.index(), output);
     std::visit([&](const auto& alternative) { encode_value(alternative, output); }, value);
@@ -140,6 +178,16 @@ class Decoder {
   }
 
   template <typename T>
+  void read_extensible_struct(T& value) {
+    const ByteView members = read_bytes(read_count(input_.size()));
+    const ByteView rest = std::exchange(input_, members);
+    boost::pfr::for_each_field(value, [&](auto& member) {
+      if (!input_.empty()) this->read_value(member);
+    });
+    input_ = rest;
+  }
+
+  template <typename T>
   void read_value(T& value) {
     if constexpr (std::is_enum_v<T>) {
       value = static_cast<T>(read_unsigned(kEnumSize<T> - 1));
@@ -153,6 +201,13 @@ class Decoder {
       value.bytes_per_second = static_cast<double>(read_signed(kMaxMagnitude));
     } else if constexpr (codec_detail::Optional<T>) {
       if (read_unsigned(1) == 1) read_value(value.emplace());
+    } else if constexpr (codec_detail::Messages<T>) {
+      constexpr std::size_t kCount = std::variant_size_v<T>;
+      boost::mp11::mp_with_index<kCount>(
+          std::min<std::uint64_t>(read_unsigned(UINT32_MAX), kCount - 1),
+          [&](auto index) { this->read_extensible_struct(value.template emplace<index>()); });
+    } else if constexpr (codec_detail::Extensible<T>) {
+      read_extensible_struct(value);
     } else if constexpr (codec_detail::Variant<T>) {
       constexpr std::size_t kCount = std::variant_size_v<T>;
       boost::mp11::mp_with_index<kCount>(read_unsigned(kCount - 1),

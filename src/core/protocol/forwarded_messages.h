@@ -2,6 +2,8 @@
 
 // Messages that the gateway forwards between the two ends of a session.
 
+#include <optional>
+
 #include "core/base/bytes.h"
 #include "core/protocol/types.h"
 
@@ -18,10 +20,19 @@ struct CursorUpdate {
 /// other end, so the key exchange adds no round trip.
 VUORA_ENUM(PeerChannel, reliable, control, audio, key_share, bulk);
 
-/// Opaque to the gateway, which forwards it whenever both ends are attached, also as a standby.
+/// When a desktop instance started, by which a client orders two of them.
+struct DesktopStart {
+  Duration instance_age{};  // The gateway adds the time for which it has kept the message.
+  WallTime wall_time;
+  std::optional<WallTime> gateway_wall_time;  // The same instant, which the gateway sets.
+};
+
+/// The gateway forwards it whenever both ends are attached, also as a standby.
 struct PeerMessage {
   PeerChannel channel = PeerChannel::reliable;
-  ByteView payload;
+  ByteView payload;  // Opaque to the gateway.
+  /// Set with a desktop's key share, so that a client has it before it can accept that desktop.
+  std::optional<DesktopStart> desktop_start;
 };
 
 /// Frames `first_index` to `first_index + frame_count - 1` will not arrive. The desktop sends its own in index order

@@ -1,17 +1,17 @@
 #pragma once
 
 // The messages between a gateway and the two ends of a session, encoded by protocol/codec.h.
-// A stream record holds one message. A datagram holds several. Variants only grow at the end.
+// A stream record holds one message. A datagram holds several.
 
 #include <optional>
 #include <string>
-#include <variant>
 #include <vector>
 
 #include "core/base/bytes.h"
 #include "core/protocol/flow_control.h"
 #include "core/protocol/forwarded_messages.h"
 #include "core/protocol/heartbeat.h"
+#include "core/protocol/message_variant.h"
 #include "core/protocol/rate_messages.h"
 #include "core/protocol/signed_checkpoint.h"
 
@@ -24,25 +24,27 @@ struct Hello {
   std::uint64_t instance_id = 0;  // Random for each start of the endpoint.
   Duration instance_age{};
   std::uint64_t membership_digest = 0;  // Of the last Membership received. The gateway omits an identical list.
+  /// Set by a client that knows of its replacement, and connects only to hand over its records. The answer is Close.
+  bool is_replaced = false;
 };
 
 /// Asks for Hello again, while another instance holds the role. A Hello that the network delayed may be from an
 /// instance that has since exited, and looks younger than it is.
 struct HelloRequest {};
 
+/// Each value is derived from the session id and one cluster key, and so names the fleet whatever its addresses.
+using KeyFingerprints = std::vector<std::string>;
+
 /// The answer to Hello.
 struct Welcome {
   GatewayId gateway_id = 0;
   ConnectionId connection_id = 0;  // 0 for a desktop.
-};
-
-/// May follow a gateway's Welcome or TokenRenewal in its record, where release 0.2.0 ignores it. Each value is derived
-/// from the session id and one cluster key, and so names the fleet whatever its addresses.
-struct KeyFingerprints {
-  std::vector<std::string> values;
+  KeyFingerprints key_fingerprints;
 };
 
 struct GatewayAddresses {
+  static constexpr bool kIsExtensible = true;
+
   GatewayId gateway_id = 0;
   std::string desktop_address;  // host:port, TCP.
   std::string client_address;   // host:port, TCP and UDP.
@@ -57,9 +59,20 @@ struct Membership {
 };
 
 /// Replaces the connection's claims, which extends their expiry and may change the weight.
-/// From a gateway, it is a resumption token, with which the endpoint opens its later connections.
 struct TokenRenewal {
   std::string token;
+};
+
+/// The connection's claims with the time of their last check, for the endpoint's later connections.
+struct ResumptionToken {
+  std::string token;
+  KeyFingerprints key_fingerprints;
+};
+
+/// The key of the token with these claims will retire before that token expires.
+struct RenewalRequest {
+  std::uint32_t key_id = 0;
+  WallTime issue_time;
 };
 
 /// Records of this session for the gateway to store. `gateway_records` are accepted only from a desktop.
@@ -175,8 +188,8 @@ struct DetachClient {
   CloseReason reason = CloseReason::replaced;
 };
 
-/// May follow a DetachClient in its record, where release 0.2.0 ignores it. The gateway keeps `payload`, and sends it
-/// as a reliable PeerMessage if that client instance is replaced or finds no desktop.
+/// The gateway keeps `payload`, and sends it as a reliable PeerMessage if that client instance is replaced or finds no
+/// desktop.
 struct DeferredMessage {
   std::uint64_t client_instance_id = 0;
   ByteView payload;
@@ -216,11 +229,11 @@ struct FinalCheckpoint {
 };
 
 using DesktopToGateway =
-    std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat, FrameHeader, CursorUpdate,
-                 LossNotice, Activate, DetachClient, ReservationRequest, FrameOffer>;
-using GatewayToDesktop =
-    std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate, FinalCheckpoint, KeyframeGrant,
-                 LossNotice, MoveRequest, HelloRequest, TokenRenewal, ReservationAnswer, FrameRequest>;
+    MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat, FrameHeader, CursorUpdate,
+                   LossNotice, Activate, DetachClient, ReservationRequest, FrameOffer, DeferredMessage>;
+using GatewayToDesktop = MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate,
+                                        FinalCheckpoint, KeyframeGrant, LossNotice, MoveRequest, HelloRequest,
+                                        ResumptionToken, ReservationAnswer, FrameRequest, RenewalRequest>;
 
 // Client and gateway.
 
@@ -261,11 +274,11 @@ struct CheckpointReceipt {
 };
 
 using ClientToGateway =
-    std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, ClientRecord, CheckpointReceipt>;
+    MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, ClientRecord, CheckpointReceipt>;
 /// Loss notices use the stream only before Close, for the frames that the client has not acknowledged.
-using GatewayToClient = std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice, HelloRequest,
-                                     SignedCheckpoint, TokenRenewal>;
-using ClientDatagramMessage = std::variant<ClientStatus, PeerMessage, ClientRecord>;
-using GatewayDatagramMessage = std::variant<ClientEcho, PeerMessage, CursorUpdate, LossNotice, LossProbe>;
+using GatewayToClient = MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice, HelloRequest,
+                                       SignedCheckpoint, ResumptionToken, RenewalRequest>;
+using ClientDatagramMessage = MessageVariant<ClientStatus, PeerMessage, ClientRecord>;
+using GatewayDatagramMessage = MessageVariant<ClientEcho, PeerMessage, CursorUpdate, LossNotice, LossProbe>;
 
 }  // namespace vuora

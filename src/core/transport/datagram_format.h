@@ -47,9 +47,6 @@ struct GatewayHeader {
   static constexpr std::uint8_t kIpv6Flag = 0x08;
   /// Set if the path is known to carry kBaseDatagramSize, so that the client need not divide its payloads.
   static constexpr std::uint8_t kBaseSizeFlag = 0x40;
-  /// Set if a fragment's payload is the desktop's ciphertext as it is, and the tag covers only the headers.
-  /// Only gateways of release 0.2.0 set it.
-  static constexpr std::uint8_t kPassThroughFlag = 0x80;
 
   std::uint8_t type_and_flag;
   boost::endian::big_uint64_t session_id;
@@ -58,7 +55,7 @@ struct GatewayHeader {
   boost::endian::big_uint32_t wire_offset;  // Wire bytes sent before this one.
 
   [[nodiscard]] DatagramType get_type() const {
-    return static_cast<DatagramType>(type_and_flag & ~(kIpv6Flag | kBaseSizeFlag | kPassThroughFlag));
+    return static_cast<DatagramType>(type_and_flag & ~(kIpv6Flag | kBaseSizeFlag));
   }
   [[nodiscard]] IpVersion get_ip_version() const {
     return (type_and_flag & kIpv6Flag) != 0 ? IpVersion::v6 : IpVersion::v4;
@@ -70,15 +67,6 @@ struct FragmentHeader {
   boost::endian::big_uint32_t frame_number;  // The low bits of the frame index.
   boost::endian::big_uint24_t body_size;
   boost::endian::big_uint16_t fragment_index;
-};
-
-/// What the tag of a pass-through fragment authenticates.
-struct PassThroughHeaders {
-  GatewayHeader gateway;
-  FragmentHeader fragment;
-  boost::endian::big_uint32_t payload_size;  // Not sent: the datagram's size gives it.
-
-  [[nodiscard]] ByteView get_bytes() const { return {reinterpret_cast<const std::uint8_t*>(this), sizeof(*this)}; }
 };
 
 /// Starts each datagram from the client.
@@ -93,7 +81,6 @@ inline constexpr std::size_t kFragmentOverhead = kControlOverhead + sizeof(Fragm
 inline constexpr std::size_t kClientOverhead = sizeof(ClientHeader) + kAeadTagSize;
 
 static_assert(sizeof(GatewayHeader) == 19 && sizeof(FragmentHeader) == 9 && sizeof(ClientHeader) == 13);
-static_assert(sizeof(PassThroughHeaders) == 32);
 static_assert(offsetof(GatewayHeader, session_id) == kSessionIdOffset);
 static_assert(offsetof(ClientHeader, session_id) == kSessionIdOffset);
 

@@ -33,6 +33,7 @@ struct ReportedArrival {
 };
 
 struct Feedback {
+  static constexpr bool kIsExtensible = true;
   /// With these limits, a report fits the smallest datagram.
   static constexpr std::size_t kMaxGapCount = 128;
   static constexpr std::size_t kMaxArrivalCount = 64;
@@ -44,7 +45,6 @@ struct Feedback {
   std::uint32_t described_count = 0;
   boost::container::static_vector<ReportedGap, kMaxGapCount> gaps;              // Oldest first.
   boost::container::static_vector<ReportedArrival, kMaxArrivalCount> arrivals;  // Since the last report, oldest first.
-  bool requires_full_seal = false;  // Ends the pass-through fragments of this connection.
 };
 
 }  // namespace vuora

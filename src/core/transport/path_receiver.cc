@@ -91,13 +91,7 @@ std::optional<ByteView> PathReceiver::open_datagram(const GatewayHeader& header,
   const std::size_t header_size = overhead - kAeadTagSize;
   const MutableByteView sealed = datagram.subspan(header_size);
   const std::int64_t nonce = expand_counter(header.nonce, highest_receive_nonce_);
-  if ((header.type_and_flag & GatewayHeader::kPassThroughFlag) != 0) {
-    if (!is_fragment_type(header.get_type())) return std::nullopt;
-    const PassThroughHeaders headers{header, load_header<FragmentHeader>(datagram.subspan(sizeof(header))),
-                                     static_cast<std::uint32_t>(datagram.size() - overhead)};
-    const MutableByteView tag = datagram.last(kAeadTagSize);
-    if (!receive_cipher_.open_message(nonce, headers.get_bytes(), tag, tag.data())) return std::nullopt;
-  } else if (!receive_cipher_.open_message(nonce, datagram.first(header_size), sealed, sealed.data())) {
+  if (!receive_cipher_.open_message(nonce, datagram.first(header_size), sealed, sealed.data())) {
     return std::nullopt;
   }
   highest_receive_nonce_ = std::max(highest_receive_nonce_, nonce);
@@ -147,7 +141,6 @@ void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now,
     arrival.age_us = static_cast<std::uint32_t>(
         std::clamp<std::int64_t>(std::chrono::round<std::chrono::microseconds>(age).count(), 0, UINT32_MAX));
   }
-  feedback.requires_full_seal = is_full_seal_required_;
   if (remaining_response_count_ > 0) {
     --remaining_response_count_;
     feedback.challenge_response = challenge_;

@@ -34,7 +34,7 @@ class PathReceiver {
 
   /// Returns when the caller must next call send_feedback; kNever if there is nothing to report.
   [[nodiscard]] Timestamp get_feedback_time() const;
-  /// Sends the current feedback with `encoded_messages`, which hold at most kMaxMessagePayloadSize + 64 bytes.
+  /// Sends the current feedback with `encoded_messages`, which hold at most kMaxMessagePayloadSize + 60 bytes.
   /// `remove_slew` converts the reported times to a clock of constant rate.
   void send_feedback(ByteView encoded_messages, Timestamp now,
                      const std::function<Timestamp(Timestamp)>& remove_slew = std::identity{});
@@ -54,8 +54,6 @@ class PathReceiver {
     socket_drop_count_ = socket_drop_count;
   }
   [[nodiscard]] const ReceiveCounters& get_counters() const { return history_.get_counters(); }
-  /// Asks the gateway to send no more pass-through fragments. A modified fragment is then repaired like a lost one.
-  void require_full_seal() { is_full_seal_required_ = true; }
   void select_tunnel() { tunnel_selector_.select_tunnel(); }
   void require_udp_answer() { tunnel_selector_.require_udp_answer(); }
   void record_udp_answer() { tunnel_selector_.record_udp_answer(); }
@@ -83,7 +81,6 @@ class PathReceiver {
   Timestamp probe_feedback_time_ = kNever;
   Timestamp pause_feedback_time_ = kNever;
   bool should_repeat_report_ = false;
-  bool is_full_seal_required_ = false;
   bool is_size_limited_ = false;
   bool has_base_size_ = false;  // See GatewayHeader::kBaseSizeFlag.
   std::optional<PathChallenge> challenge_;

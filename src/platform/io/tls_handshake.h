@@ -14,7 +14,7 @@ struct ssl_st;
 namespace vuora {
 
 /// The ALPN name of the protocol version.
-inline constexpr std::string_view kProtocolName = "vuora/2";
+inline constexpr std::string_view kProtocolName = "vuora/3";
 
 VUORA_ENUM(HandshakeStatus, in_progress, complete, connection_closed, authentication_failed, version_mismatch, refused);
 

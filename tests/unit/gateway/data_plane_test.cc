@@ -63,7 +63,7 @@ TEST_F(DataPlaneTest, RefusesWrongTokensAndUnknownVersion) {
                                    issue_token({.key_id = 9}, token.claims)}) {
     expect_refusal(wrong_token, kProtocolName, "authentication_failed");
   }
-  expect_refusal(token, "vuora/1", "version_mismatch");
+  expect_refusal(token, "vuora/2", "version_mismatch");
   EXPECT_TRUE(wait_until([&] { return get_count(Rejection::handshake_failed) == 5; }));
 }
 

@@ -57,7 +57,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
                      [&](const PeerMessage& peer_message) { handle_peer_message(*connection, peer_message, now); },
                      [&](const CursorUpdate& update) { handle_cursor(*connection, update, now); },
                      [&](const LossProbe& probe) { connection->get_losses().record_probe(probe); },
-                     [&](const LossNotice& notice) { handle_notice(*connection, notice, now); }},
+                     [&](const LossNotice& notice) { handle_notice(*connection, notice, now); },
+                     [](UnknownMessage /*message*/) {}},
           *message);
     }
     for (PooledBuffer& body : delivery.frame_bodies) handle_frame_body(*connection, std::move(body), now);
@@ -231,34 +232,34 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   void handle_peer_message(ClientSideConnection& connection, const PeerMessage& peer_message, Timestamp now) {
-    Decoder decoder(peer_message.payload);
-    const auto message = decoder.decode_value<DesktopToClient>();
+    const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>();
     if (!message) return;
     if (const auto* share = std::get_if<KeyShare>(&*message)) {
       connection.set_desktop_id(share->instance_id);
       connection.set_desktop_start(std::nullopt);
-      if (const auto start = decoder.decode_value<DesktopStart>()) {
+      if (const auto& start = peer_message.desktop_start) {
         connection.set_desktop_start(
             {{get_instance_age(now) - start->instance_age, start->wall_time, start->gateway_wall_time}});
       }
     }
     if (!std::holds_alternative<SealedMessage>(*message) && refuse_replaced_desktop(connection)) return;
-    std::visit(Overloaded{[&](const KeyShare& share) {
-                            handle_key_share(share, now);
-                            refuse_mismatched_desktop(now);
-                          },
-                          [&](const SealedMessage& sealed) { handle_sealed_message(connection, sealed, now); },
-                          [&](const DesktopState& state) { handle_desktop_state(connection, state, now); },
-                          [&](const LossList& list) {
-                            for (const LossNotice& notice : list.notices) sequencer_.add_notice(notice, now);
-                          },
-                          [&](const PathEstimate& path) { path_ = path; },
-                          [&](const GrantAnswer& answer) {
-                            if (&connection == primary_) sequencer_.record_grant(answer.first_index);
-                          },
-                          [&](const FinalOutcomes& outcomes) { receive_final_outcomes(connection, outcomes, now); },
-                          [&](const SessionEnd& end) { handle_session_end(end, now); }},
-               *message);
+    std::visit(
+        Overloaded{[&](const KeyShare& share) {
+                     handle_key_share(share, now);
+                     refuse_mismatched_desktop(now);
+                   },
+                   [&](const SealedMessage& sealed) { handle_sealed_message(connection, sealed, now); },
+                   [&](const DesktopState& state) { handle_desktop_state(connection, state, now); },
+                   [&](const LossList& list) {
+                     for (const LossNotice& notice : list.notices) sequencer_.add_notice(notice, now);
+                   },
+                   [&](const PathEstimate& path) { path_ = path; },
+                   [&](const GrantAnswer& answer) {
+                     if (&connection == primary_) sequencer_.record_grant(answer.first_index);
+                   },
+                   [&](const FinalOutcomes& outcomes) { receive_final_outcomes(connection, outcomes, now); },
+                   [&](const SessionEnd& end) { handle_session_end(end, now); }, [](UnknownMessage /*message*/) {}},
+        *message);
     send_input_batches(now);
   }
 
@@ -350,7 +351,6 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     }
     const auto plaintext = get_cipher().open_payload(SealContext::from_frame(*descriptor), sealed);
     if (plaintext) handle_authentic_sender(connection, plaintext->sender_id, now);
-    if (!plaintext && get_cipher().has_sender_keys(sealed)) primary_->require_full_seal();
     if (!plaintext || plaintext->sender_id != get_cipher().get_selected_id()) {
       sequencer_.add_notice({descriptor->index, 1, LossReason::authentication_failed}, now);
       return;
@@ -425,13 +425,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   void queue_failure_report(ClientSideConnection& carrier, Timestamp now) {
-    const FailureReport report{replacer_.list_failed_connections(now), path_};
+    FailureReport report{replacer_.list_failed_connections(now), path_};
     if (report.connection_ids.empty()) return;
-    ByteVector payload;
-    encode_value(ClientToDesktop{report}, payload);
     if (primary_ != nullptr && primary_->is_tunnelled() && primary_->has_stream())
-      encode_value(OpenTunnel{primary_->get_connection_id()}, payload);
-    carrier.queue_message(PeerMessage{PeerChannel::control, payload});
+      report.open_tunnel_id = primary_->get_connection_id();
+    carrier.queue_message(PeerMessage{PeerChannel::control, Encoder().encode_message(ClientToDesktop{report})});
   }
 
   /// A peer message may fill a datagram, so a due record goes in a datagram of its own.

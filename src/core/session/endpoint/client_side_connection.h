@@ -84,7 +84,6 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   void set_redial_time(Timestamp time) { redial_time_ = time; }
   /// Returns whether datagrams still arrive although no echo does, as behind an overflowing queue.
   [[nodiscard]] bool loses_only_echoes(Timestamp now) const;
-  void require_full_seal() { receiver_->require_full_seal(); }
   void select_tunnel() { receiver_->select_tunnel(); }
   [[nodiscard]] bool is_lossy() const { return receiver_ && receiver_->is_lossy(); }
   [[nodiscard]] bool is_tunnelled() const { return receiver_ && receiver_->is_tunnelled(); }

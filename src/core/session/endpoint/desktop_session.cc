@@ -18,7 +18,6 @@ constexpr Duration kClientSearchTimeout = 3s;
 constexpr Duration kMaxEndContactDelay = 600ms;
 // A client that has not answered SessionEnd may have a dead stream, so the message is repeated in datagrams.
 constexpr Duration kEndRepeatInterval = 40ms;
-constexpr int kEndRepeatCount = 4;
 constexpr WireRate kSlowestResumeRate = WireRate::from_mbps(4);
 // Leaves the time to close the primary and to report the frames without an outcome.
 constexpr Duration kMaxClientSearchDuration = kMaxCloseDuration - 2800ms;
@@ -181,7 +180,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     if (primary_->reaches_peer()) input_.record_contact(update_time - client.silence, now);
     if (end_time_) {
       const Duration contact_delay = update_time - client.silence - client.round_trip.to_duration() - *end_time_;
-      is_end_delivered_ = is_end_delivered_ || (contact_delay > 0ns && contact_delay < kMaxEndContactDelay);
+      has_contact_after_end_ = has_contact_after_end_ || (contact_delay > 0ns && contact_delay < kMaxEndContactDelay);
     }
     handle_flow_control(update.flow_control, now);
     release_deferred_grant(now);
@@ -201,8 +200,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   [[nodiscard]] InputStreamId get_input_stream_id() const override { return input_.get_stream_id(); }
 
   void handle_peer_message(const DesktopSideConnection& connection, const PeerMessage& peer_message, Timestamp now) {
-    Decoder decoder(peer_message.payload);
-    const auto message = decoder.decode_value<ClientToDesktop>();
+    const auto message = Decoder(peer_message.payload).decode_value<ClientToDesktop>();
     if (!message || !connection.is_established()) return;
     std::visit(Overloaded{[&](const KeyShare& share) {
                             handle_key_share(share, now);
@@ -211,9 +209,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
                           [&](const SealedMessage& sealed) { handle_sealed_message(connection, sealed, now); },
                           [&](const FailureReport& report) {
                             if (epoch_ == 0) path_.restore_copy(report.path);
-                            epochs_.handle_failure_report(report, decoder.decode_value<OpenTunnel>(), now);
+                            epochs_.handle_failure_report(report, now);
                           },
-                          [&](const ClientEnd& end) { handle_client_end(end); },
+                          [](UnknownMessage /*message*/) {}, [&](const ClientEnd& end) { handle_client_end(end); },
                           [&](const InterruptedFrames& frames) {
                             for (const LossNotice& notice : frames.notices) losses_.record_loss(notice);
                           },
@@ -316,21 +314,18 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     const bool is_restarted = epochs_.get_move_cause() == MoveCause::desktop_restarted ||
                               (frames_.find_stored_client() && now < get_close_request_time() + kClientSearchTimeout);
     const bool has_client = epochs_.get_client() ? !epochs_.get_client()->has_ended : is_restarted;
-    const bool has_end = is_end_delivered_ && (primary_ == nullptr || end_repeat_count_ >= kEndRepeatCount);
-    return has_client && now < *client_search_deadline_ &&
-           (!(is_client_absent || has_end) || frames_.has_unacknowledged_frames());
+    return has_client && now < *client_search_deadline_ && (!is_client_absent || frames_.has_unacknowledged_frames());
   }
 
   /// A datagram can overtake a LossList, so it carries `end` only once the client has every outcome.
   void repeat_end(const SessionEnd& end, Timestamp now) {
-    const bool is_answer_overdue = is_end_delivered_ || now + kMaxEndContactDelay >= client_search_deadline_;
+    const bool is_answer_overdue = has_contact_after_end_ || now + kMaxEndContactDelay >= client_search_deadline_;
     if (primary_ == nullptr || !is_answer_overdue || now < end_repeat_time_) return;
     if (!std::exchange(end_repeat_time_, now + kEndRepeatInterval)) return;
     if (frames_.has_unacknowledged_frames()) {
       primary_->repeat_losses(frames_.get_losses());
     } else {
       primary_->send_peer_message(PeerChannel::control, end);
-      ++end_repeat_count_;
     }
   }
 
@@ -397,9 +392,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   std::optional<std::uint64_t> activated_client_id_;  // Until that client has ended, or has its FinalOutcomes.
   std::optional<KeyframeGrant> deferred_grant_;       // It arrived before the client's key share or position.
   std::optional<Timestamp> end_time_;                 // Of the first SessionEnd.
-  bool is_end_delivered_ = false;  // A client of release 0.2.0 answers only once its primary has closed.
+  bool has_contact_after_end_ = false;                // The client has reported since SessionEnd could have reached it.
   std::optional<Timestamp> end_repeat_time_;
-  int end_repeat_count_ = 0;
   std::optional<Timestamp> client_search_deadline_;
   std::optional<GrantAnswer> grant_answer_;  // For the newest grant, until the next keyframe.
   FrameIndex grant_index_ = 0;               // The next index at that grant.

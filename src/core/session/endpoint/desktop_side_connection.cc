@@ -149,16 +149,15 @@ void DesktopSideConnection::send_peer_message(PeerChannel channel, const Desktop
 }
 
 void DesktopSideConnection::send_key_share(const KeyShare& share, const DesktopStart& start) {
-  ByteVector payload;
-  encode_value(DesktopToClient{share}, payload);
-  if (start.wall_time != WallTime{}) encode_value(start, payload);
-  send_message(PeerMessage{PeerChannel::key_share, payload});
+  PeerMessage message{PeerChannel::key_share, peer_encoder_.encode_message(DesktopToClient{share})};
+  if (start.wall_time != WallTime{}) message.desktop_start = start;
+  send_message(message);
 }
 
 void DesktopSideConnection::defer_outcomes(std::uint64_t client_id, const FinalOutcomes& outcomes) {
   if (!is_established()) return;
   const DeferredMessage message{client_id, peer_encoder_.encode_message(DesktopToClient{outcomes})};
-  send_record(DesktopToGateway{DetachClient{}}, Encoder().encode_message(message));
+  send_record(DesktopToGateway{message});
 }
 
 Timestamp DesktopSideConnection::get_probe_time() const {

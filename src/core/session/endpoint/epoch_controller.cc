@@ -151,9 +151,8 @@ void EpochController::handle_final_checkpoint(DesktopSideConnection& connection,
   }
 }
 
-void EpochController::handle_failure_report(const FailureReport& report, std::optional<OpenTunnel> tunnel,
-                                            Timestamp now) {
-  is_tunnel_open_ = tunnel && tunnel->connection_id == active_connection_id_;
+void EpochController::handle_failure_report(const FailureReport& report, Timestamp now) {
+  is_tunnel_open_ = report.open_tunnel_id && report.open_tunnel_id == active_connection_id_;
   for (DesktopSideConnection& connection : connections_) connection.handle_failure_report(report, now);
   // Only the client that had the connection can report it, so no restarted client is about to return there.
   if (primary_ == nullptr && std::ranges::count(report.connection_ids, active_connection_id_) > 0 && epoch_ > 0) {

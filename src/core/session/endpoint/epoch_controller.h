@@ -36,7 +36,7 @@ class EpochController {
 
   /// Ignores the messages that do not concern the choice of a gateway or the ledger.
   void handle_gateway_message(DesktopSideConnection& connection, const GatewayToDesktop& message, Timestamp now);
-  void handle_failure_report(const FailureReport& report, std::optional<OpenTunnel> tunnel, Timestamp now);
+  void handle_failure_report(const FailureReport& report, Timestamp now);
   void handle_client_end(std::uint64_t instance_id);
   void handle_client_replacement(std::uint64_t instance_id, Timestamp now);
   /// Call before a keyframe is sent. It completes a planned move that was waiting for one.

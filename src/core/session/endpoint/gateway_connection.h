@@ -13,8 +13,8 @@
 namespace vuora {
 
 /// The alternatives that DesktopToGateway and ClientToGateway begin with, and so encode alike.
-using EndpointToGateway = boost::mp11::mp_take_c<DesktopToGateway, 5>;
-static_assert(std::same_as<EndpointToGateway, boost::mp11::mp_take_c<ClientToGateway, 5>>);
+using EndpointToGateway = boost::mp11::mp_push_back<boost::mp11::mp_take_c<DesktopToGateway, 5>, UnknownMessage>;
+static_assert(std::same_as<boost::mp11::mp_take_c<DesktopToGateway, 5>, boost::mp11::mp_take_c<ClientToGateway, 5>>);
 
 /// A connection is `established` from the gateway's Welcome. A `lingering` one has exchanged Close, and only
 /// carries handovers. A `finished` connection is about to be removed.

@@ -14,14 +14,6 @@ struct KeyShare {
   Secret authenticator{};  // Proves that the sender has the session's broker secret, if there is one.
 };
 
-/// Follows a desktop's KeyShare in its payload, so that a client has it before it can accept that desktop. Release
-/// 0.2.0 ignores it.
-struct DesktopStart {
-  Duration instance_age{};
-  WallTime wall_time;
-  std::optional<WallTime> gateway_wall_time;  // The same instant. The gateway sets it, unless it runs release 0.2.0.
-};
-
 /// A SealedContent, sealed by PeerCipher.
 struct SealedMessage {
   ByteView bytes;
@@ -98,10 +90,9 @@ struct KeyframeRequestEnd {
   FrameIndex request_index = 0;  // The client's next index at the request.
 };
 
-// An end ignores an alternative that it does not know.
-using DesktopToClient =
-    std::variant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate, GrantAnswer, FinalOutcomes>;
-using ClientToDesktop = std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames,
-                                     DesktopReplaced, ClientReplaced, KeyframeRequestEnd>;
+using DesktopToClient = MessageVariant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate,
+                                       GrantAnswer, FinalOutcomes>;
+using ClientToDesktop = MessageVariant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames,
+                                       DesktopReplaced, ClientReplaced, KeyframeRequestEnd>;
 
 }  // namespace vuora

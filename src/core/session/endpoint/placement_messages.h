@@ -25,12 +25,9 @@ struct DesktopState {
 struct FailureReport {
   std::vector<ConnectionId> connection_ids;
   PathEstimate path;  // The last one that a desktop sent, which a restarted desktop needs.
-};
-
-/// Follows a FailureReport in its payload if the client's primary is a tunnel whose stream is still open. Its silence
-/// may be a fault of that stream alone, such as an MTU black hole. Release 0.2.0 ignores it.
-struct OpenTunnel {
-  ConnectionId connection_id = 0;
+  /// The client's primary, if it is a tunnel whose stream is still open. Its silence may be a fault of that stream
+  /// alone, such as an MTU black hole.
+  std::optional<ConnectionId> open_tunnel_id;
 };
 
 }  // namespace vuora

@@ -57,7 +57,7 @@ struct ChannelAcknowledgment {
   std::array<std::uint64_t, kChannelCount> read_sizes{};  // The bytes that the application has read from each channel.
 };
 
-using SealedContent =
-    std::variant<KeyConfirmation, AudioMessage, InputBatch, InputAcknowledgment, ChannelSegment, ChannelAcknowledgment>;
+using SealedContent = MessageVariant<KeyConfirmation, AudioMessage, InputBatch, InputAcknowledgment, ChannelSegment,
+                                     ChannelAcknowledgment>;
 
 }  // namespace vuora

@@ -2,7 +2,6 @@
 
 #include "core/base/error.h"
 #include "core/base/overloaded.h"
-#include "core/protocol/instance_age.h"
 #include "core/session/endpoint/connection_set.h"
 #include "core/session/endpoint/handover_queue.h"
 #include "core/session/endpoint/state_reporter.h"
@@ -52,11 +51,9 @@ class SessionConnections : public Interface {
   void handle_stream_message(ConnectionHandle connection_handle, ByteView bytes, Timestamp now) final {
     Connection* connection = find_connection(connection_handle);
     if (connection == nullptr) return;
-    Decoder decoder(bytes);
-    if (const auto message = decoder.decode_value<typename Connection::Incoming>()) {
-      if (std::holds_alternative<Welcome>(*message) || std::holds_alternative<TokenRenewal>(*message)) {
-        if (const auto fingerprints = decoder.decode_value<KeyFingerprints>()) add_fleet_names(fingerprints->values);
-      }
+    if (const auto message = Decoder(bytes).decode_value<typename Connection::Incoming>()) {
+      if (const auto* welcome = std::get_if<Welcome>(&*message)) add_fleet_names(welcome->key_fingerprints);
+      if (const auto* token = std::get_if<ResumptionToken>(&*message)) add_fleet_names(token->key_fingerprints);
       if (connection->get_phase() == ConnectionPhase::lingering && !std::holds_alternative<LedgerReceipt>(*message)) {
         if (const auto* peer_message = std::get_if<PeerMessage>(&*message)) handle_late_message(*peer_message, now);
         return;
@@ -68,7 +65,9 @@ class SessionConnections : public Interface {
                             [&](const Welcome& welcome) { handle_welcome(*connection, welcome, now); },
                             [&](const Close& close) { handle_close(*connection, close, now); },
                             [&](const Membership& membership) { handle_membership(membership); },
-                            [&](const TokenRenewal& renewal) { token_.apply_resumption_token(renewal.token); },
+                            [&](const ResumptionToken& token) { token_.apply_resumption_token(token.token); },
+                            [&](const RenewalRequest& request) { token_.handle_renewal_request(request, now); },
+                            [](UnknownMessage /*message*/) {},
                             [&](const LedgerReceipt& receipt) {
                               handovers_.handle_receipt(connection->get_gateway_id(), connection->get_handover_cursor(),
                                                         receipt, now);
@@ -84,7 +83,7 @@ class SessionConnections : public Interface {
 
   [[nodiscard]] Timestamp get_next_timeout() const final {
     if (is_closed()) return kNever;
-    Timestamp timeout = std::min(update_time_, get_role_timeout());
+    Timestamp timeout = std::min({update_time_, token_.get_renewal_time(), get_role_timeout()});
     for (const Connection& connection : connections_)
       timeout = std::min({timeout, get_heartbeat_time(connection), connection.get_echoes().get_overdue_time()});
     return timeout;
@@ -279,8 +278,8 @@ class SessionConnections : public Interface {
   }
 
   void send_hello(Connection& connection, Timestamp now) {
-    const Duration age = is_replaced_client() ? kReplacedInstanceAge : get_instance_age(now);
-    connection.send_common_message(Hello{instance_id_, age, membership_digest_});
+    connection.send_common_message(
+        Hello{instance_id_, get_instance_age(now), membership_digest_, is_replaced_client()});
   }
 
   void send_due_hellos(Timestamp now) {
@@ -333,6 +332,7 @@ class SessionConnections : public Interface {
   }
 
   void add_fleet_names(const std::vector<std::string>& names) {
+    if (names.empty()) return;
     for (const EndpointRecord& record : handle_fleet_names_(names)) handovers_.add_record(record);
   }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/protocol/token.h"
+#include "core/protocol/messages.h"
 
 namespace vuora {
 
@@ -34,7 +34,6 @@ class TokenHolder {
   }
 
   /// Takes a gateway's resumption token or its withdrawal, unless it is for other claims, as before a renewal.
-  /// A copy with a lifetime of 0 says that the token's key will retire before the token expires.
   void apply_resumption_token(std::string_view text) {
     const std::optional<Token> token = parse_token(text);
     if (!token) return;
@@ -45,8 +44,12 @@ class TokenHolder {
       other_token_.reset();
       is_using_previous_token_ = false;
     }
-    expected_claims.expiry_time = expected_claims.issue_time;
-    if (token->claims == expected_claims) renewal_time_ = Timestamp::min();
+  }
+
+  /// Ignores a request for an earlier token.
+  void handle_renewal_request(const RenewalRequest& request, Timestamp now) {
+    const TokenClaims& claims = get_latest_token().claims;
+    if (request.key_id == claims.key_id && request.issue_time == claims.issue_time) expedite_renewal(now);
   }
 
   /// A connection from `dial_time` was refused. Until a gateway has accepted a renewed token, new connections alternate
@@ -61,6 +64,8 @@ class TokenHolder {
 
   /// A gateway has refused the token.
   void expedite_renewal(Timestamp now) { renewal_time_ = std::min(renewal_time_, now); }
+
+  [[nodiscard]] Timestamp get_renewal_time() const { return renewal_time_; }
 
   /// Returns true at half-life, and then at intervals until the token is replaced.
   [[nodiscard]] bool poll_renewal(Timestamp now) {

@@ -49,6 +49,7 @@ bool GatewaySession::handle_common_message(SessionPeer& peer, const Variant& mes
       !(peer_message != nullptr && peer_message->channel == PeerChannel::reliable && peers_.may_report_end(peer))) {
     return true;
   }
+  if (std::holds_alternative<UnknownMessage>(message)) return true;
   if (std::holds_alternative<Hello>(message) != (peer.state == PeerState::awaiting_hello)) return false;
   if (peer_message != nullptr) return forwarder_.forward_message(peer, *peer_message, get_flow(), now);
   peers_.request_maintenance(now);
@@ -103,10 +104,8 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
                         [&](const DesktopHeartbeat& heartbeat) { control_.handle_heartbeat(heartbeat, now); },
                         [&](const ReservationRequest& request) { control_.reserve_slot(request, now); },
                         [&](const Activate& request) { control_.activate_flow(request, now); },
+                        [&](const DeferredMessage& deferred) { peers_.defer_message(deferred, now); },
                         [&](const DetachClient& request) {
-                          if (const auto deferred = Decoder(body).decode_value<DeferredMessage>()) {
-                            peers_.defer_message(*deferred, now);
-                          }
                           if (connection != nullptr &&
                               connection->get_gateway_record().identity.connection_id == request.connection_id) {
                             peers_.close_peer(*peers_.get_client(), request.reason, now);
@@ -155,7 +154,8 @@ void GatewaySession::handle_datagram(const DatagramArrival& arrival, Timestamp n
                    [&](const PeerMessage& peer_message) {
                      is_valid = forwarder_.forward_message(*peers_.get_client(), peer_message, get_flow(), now);
                    },
-                   [&](const ClientRecord& record) { connection->handle_client_record(record); }},
+                   [&](const ClientRecord& record) { connection->handle_client_record(record); },
+                   [](UnknownMessage /*message*/) {}},
         *message);
   }
   if (!is_valid) context_.count_rejection(Rejection::invalid_datagram);

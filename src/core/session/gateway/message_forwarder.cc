@@ -1,6 +1,5 @@
 #include "core/session/gateway/message_forwarder.h"
 
-#include "core/session/endpoint/peer_messages.h"
 #include "core/session/gateway/video_flow.h"
 
 namespace vuora {
@@ -17,21 +16,6 @@ constexpr double kMaxAudioRateFraction = 0.4;
 /// Admits the messages that a stall delays.
 constexpr Duration kAudioLimitDepth = 150ms;
 
-/// Returns the key share in `payload`. If it has a DesktopStart, `update_start` changes that.
-ByteVector rewrite_key_share(ByteView payload, const auto& update_start) {
-  Decoder decoder(payload);
-  const auto message = decoder.decode_value<DesktopToClient>();
-  const ByteView share = payload.first(payload.size() - decoder.get_remaining_bytes().size());
-  auto start =
-      message && std::holds_alternative<KeyShare>(*message) ? decoder.decode_value<DesktopStart>() : std::nullopt;
-  if (!start) return {payload.begin(), payload.end()};
-  update_start(*start);
-  ByteVector result(share.begin(), share.end());
-  encode_value(*start, result);
-  std::ranges::copy(decoder.get_remaining_bytes(), std::back_inserter(result));
-  return result;
-}
-
 }  // namespace
 
 MessageForwarder::MessageForwarder(ShardContext& context, SessionPeers& peers, Timestamp now)
@@ -43,6 +27,7 @@ MessageForwarder::MessageForwarder(ShardContext& context, SessionPeers& peers, T
 bool MessageForwarder::forward_message(SessionPeer& sender, const PeerMessage& message, VideoFlow* flow,
                                        Timestamp now) {
   if (message.payload.size() > kMaxMessagePayloadSize) return false;
+  if (message.desktop_start && message.channel != PeerChannel::key_share) return false;
   const bool is_downstream = sender.stream.get_claims().role == Role::desktop;
   SessionPeer* const receiver = is_downstream ? peers_.get_client() : peers_.get_desktop();
   if (message.channel == PeerChannel::key_share) {
@@ -68,24 +53,23 @@ bool MessageForwarder::forward_message(SessionPeer& sender, const PeerMessage& m
 
 void MessageForwarder::exchange_key_shares(SessionPeer& sender, SessionPeer* receiver, const PeerMessage& message,
                                            Timestamp now) {
-  const ByteVector sent_payload = rewrite_key_share(message.payload, [&](DesktopStart& start) {
-    const auto& read_wall_time = context_.core.get_config().read_wall_time;
+  std::optional<DesktopStart> start = message.desktop_start;
+  if (const auto& read_wall_time = context_.core.get_config().read_wall_time; start && read_wall_time) {
     // The network may have delayed either this message or the Hello, which lowers the age.
-    const Duration age = std::max(start.instance_age, now - sender.stream.get_instance_start_time());
+    const Duration age = std::max(start->instance_age, now - sender.stream.get_instance_start_time());
     // The decoder refuses a later time.
-    if (read_wall_time)
-      start.gateway_wall_time =
-          std::clamp(read_wall_time() - age, WallTime{}, WallTime{Duration{Decoder::kMaxMagnitude}});
-  });
-  key_shares_[sender.stream.get_claims().role] = {sender.stream.get_id(), sent_payload, now};
-  if (receiver == nullptr) return;
-  receiver->stream.send_common_message(PeerMessage{PeerChannel::key_share, sent_payload});
-  const StoredKeyShare& share = key_shares_[receiver->stream.get_claims().role];
-  if (share.stream_id == receiver->stream.get_id()) {
-    const ByteVector payload =
-        rewrite_key_share(share.payload, [&](DesktopStart& start) { start.instance_age += now - share.arrival_time; });
-    sender.stream.send_common_message(PeerMessage{PeerChannel::key_share, payload});
+    start->gateway_wall_time =
+        std::clamp(read_wall_time() - age, WallTime{}, WallTime{Duration{Decoder::kMaxMagnitude}});
   }
+  key_shares_[sender.stream.get_claims().role] = {
+      sender.stream.get_id(), {message.payload.begin(), message.payload.end()}, start, now};
+  if (receiver == nullptr) return;
+  receiver->stream.send_common_message(PeerMessage{PeerChannel::key_share, message.payload, start});
+  const StoredKeyShare& share = key_shares_[receiver->stream.get_claims().role];
+  if (share.stream_id != receiver->stream.get_id()) return;
+  PeerMessage answer{PeerChannel::key_share, share.payload, share.desktop_start};
+  if (answer.desktop_start) answer.desktop_start->instance_age += now - share.arrival_time;
+  sender.stream.send_common_message(answer);
 }
 
 bool MessageForwarder::admit_audio(const PeerMessage& message, WireRate max_rate, Timestamp now) {

@@ -19,6 +19,7 @@ class MessageForwarder {
   struct StoredKeyShare {
     std::optional<StreamId> stream_id;
     ByteVector payload;
+    std::optional<DesktopStart> desktop_start;
     Timestamp arrival_time;
   };
 

@@ -41,15 +41,15 @@ void PeerStream::send_message(const GatewayToClient& message) {
   if (is_open_) context_.io.send_stream_message(stream_id_, context_.encoder.encode_message(message));
 }
 
-void PeerStream::append_fingerprints(ByteVector& record) const {
+KeyFingerprints PeerStream::list_key_fingerprints() const {
   KeyFingerprints fingerprints;
   for (const ClusterKey& key : context_.core.get_policy().list_keys()) {
     const Secret digest =
         derive_secret(key.secret, "vuora key fingerprint", context_.encoder.encode_message(claims_.session_id));
-    fingerprints.values.push_back(format_hex(ByteView(digest).first(kFingerprintSize)));
-    if (fingerprints.values.size() == kMaxFingerprintCount) break;
+    fingerprints.push_back(format_hex(ByteView(digest).first(kFingerprintSize)));
+    if (fingerprints.size() == kMaxFingerprintCount) break;
   }
-  if (!fingerprints.values.empty()) encode_value(fingerprints, record);
+  return fingerprints;
 }
 
 void PeerStream::report_event(SessionEvent event) const {
@@ -100,12 +100,6 @@ void PeerStream::apply_renewal() {
   claims_ = token->claims;
   key_ = key;
   resumption_token_time_ = renewal_request_time_ = {};
-}
-
-void PeerStream::request_renewal() {
-  TokenClaims claims = claims_;
-  claims.expiry_time = claims.issue_time;
-  if (key_) send_common_message(TokenRenewal{format_token(issue_token(*key_, claims))});
 }
 
 void PeerStream::send_checkpoint(const GatewayRecord& record) {
@@ -185,7 +179,7 @@ std::optional<CloseReason> PeerStream::check_access(Timestamp now) {
   }
   if (decision.remaining_key_lifetime && has_hello_ && now >= renewal_request_time_) {
     renewal_request_time_ = now + (*decision.remaining_key_lifetime / 2);
-    request_renewal();
+    send_common_message(RenewalRequest{claims_.key_id, claims_.issue_time});
   }
   is_policy_current_ = decision.is_policy_current;
   return decision.refusal;
@@ -198,7 +192,7 @@ bool PeerStream::may_join_peer(const PeerStream& other) const {
 
 void PeerStream::send_token(std::optional<WallTime> admission_time) {
   claims_.admission_time = admission_time;
-  if (key_) send_with_fingerprints(TokenRenewal{format_token(issue_token(*key_, claims_))});
+  if (key_) send_common_message(ResumptionToken{format_token(issue_token(*key_, claims_)), list_key_fingerprints()});
 }
 
 }  // namespace vuora

@@ -27,18 +27,7 @@ class PeerStream {
   }
   void send_message(const GatewayToDesktop& message);
   void send_message(const GatewayToClient& message);
-  /// As send_common_message, and appends the fleet's KeyFingerprints.
-  template <typename Message>
-  void send_with_fingerprints(Message message) {
-    ByteVector record;
-    if (claims_.role == Role::desktop) {
-      encode_value(GatewayToDesktop{std::move(message)}, record);
-    } else {
-      encode_value(GatewayToClient{std::move(message)}, record);
-    }
-    append_fingerprints(record);
-    if (is_open_) context_.io.send_stream_message(stream_id_, record);
-  }
+  [[nodiscard]] KeyFingerprints list_key_fingerprints() const;
 
   void handle_hello(const Hello& hello, Timestamp now);
   void handle_renewal(const TokenRenewal& renewal);
@@ -88,13 +77,11 @@ class PeerStream {
   void list_hot_memory(PrefetchList& list) const { list.add_prefix(*this, previous_account_); }
 
  private:
-  void append_fingerprints(ByteVector& record) const;
   /// Sends a resumption token, or without `admission_time` the broker's token, which replaces it.
   void send_token(std::optional<WallTime> admission_time);
   /// Takes or refuses `pending_renewal_`, unless the policy cannot judge it yet.
   void apply_renewal();
   /// Sends a copy of the token with a lifetime of 0, which makes the endpoint ask its application for a new one.
-  void request_renewal();
 
   ShardContext& context_;
   StreamId stream_id_;

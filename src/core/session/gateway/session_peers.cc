@@ -1,6 +1,5 @@
 #include "core/session/gateway/session_peers.h"
 
-#include "core/protocol/instance_age.h"
 #include "core/session/endpoint/peer_messages.h"
 #include "core/session/gateway/policy_version.h"
 #include "core/session/gateway/video_flow.h"
@@ -68,7 +67,7 @@ void SessionPeers::handle_stream_closed(StreamId stream_id, Timestamp now) {
 void SessionPeers::attach_peer(SessionPeer& peer, const Hello& hello, Timestamp now) {
   peer.stream.handle_hello(hello, now);
   const bool is_desktop = peer.stream.get_claims().role == Role::desktop;
-  if (!is_desktop && hello.instance_age >= kReplacedInstanceAge) {
+  if (!is_desktop && hello.is_replaced) {
     send_deferred_message(peer);
     close_peer(peer, CloseReason::replaced, now);
     peer.close_time = now + kReplacedHandoverTimeout;
@@ -86,9 +85,10 @@ void SessionPeers::attach_peer(SessionPeer& peer, const Hello& hello, Timestamp 
   if (!is_desktop && !open_connection(peer, now)) return;
   (is_desktop ? desktop_ : client_) = &peer;
   peer.state = PeerState::attached;
-  peer.stream.send_with_fingerprints(
+  peer.stream.send_common_message(
       Welcome{.gateway_id = context_.core.get_config().gateway_id,
-              .connection_id = is_desktop ? 0 : connection_->get_gateway_record().identity.connection_id});
+              .connection_id = is_desktop ? 0 : connection_->get_gateway_record().identity.connection_id,
+              .key_fingerprints = peer.stream.list_key_fingerprints()});
   peer.stream.send_membership();
   if (connection_ != nullptr) connection_->set_desktop_attached(desktop_ != nullptr, now);
   if (connection_ != nullptr && desktop_ != nullptr) connection_->adopt_account(desktop_->stream.get_account());

@@ -107,7 +107,7 @@ TEST_F(InvalidInputTest, KeepsStatusInRangeUnderRandomFeedback) {
 
 TEST_F(InvalidInputTest, BoundsMessageQueue) {
   EXPECT_FALSE(path.sender.queue_message(ByteVector(kBaseDatagramSize)));
-  const ByteVector message(kMaxMessagePayloadSize + 64, 7);
+  const ByteVector message(kMaxMessagePayloadSize + 60, 7);
   int accepted_count = 0;
   while (accepted_count < 100 && path.sender.queue_message(message)) ++accepted_count;
   path.advance_time(50ms);

@@ -85,7 +85,7 @@ TEST(RouteTest, CarriesFramesAndLargeMessagesAfterMtuFalls) {
     path.stream_frames(20'000, 700ms);
     EXPECT_TRUE(can_deliver_frame(path)) << mtu;
 
-    const ByteVector message(kMaxMessagePayloadSize + 64, 7);
+    const ByteVector message(kMaxMessagePayloadSize + 60, 7);
     ASSERT_TRUE(path.sender.queue_message(message));
     ASSERT_TRUE(path.sender.queue_bulk_message(message));
     path.send_client_message(message);

@@ -60,8 +60,11 @@ TEST(KnownLimitsTest, KnownBugSomeEstimatesStayLowAfterDipThroughJitter) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(std::ranges::min(estimates_mbps), 20), "estimates_mbps");
 }
 
-TEST(KnownLimitsTest, KnownBugRepeatedLargeKeyframesBreakFairShare) {
-  const SimulatedRun run(R"(
+/// About one seed in three breaks `fair_share` or `session_start`.
+TEST(KnownLimitsTest, KnownBugRepeatedLargeKeyframesBreakPromises) {
+  std::vector<std::string> failures;
+  for (int seed = 1; seed <= 32 && failures.empty(); ++seed) {
+    const SimulatedRun run("seed = " + std::to_string(seed) + R"(
     duration_s = 4
     cluster = { uplink_mbps = 96 }
     [[groups]]
@@ -73,7 +76,9 @@ TEST(KnownLimitsTest, KnownBugRepeatedLargeKeyframesBreakFairShare) {
     session_count = 4
     trace = "traces/window_drag.csv"
     adaptive = false)");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run.get_failures(), testing::IsEmpty()), "fair_share: broken");
+    failures = run.get_failures();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(failures, testing::IsEmpty()), ": broken");
 }
 
 /// Without `gateway_core_count`, on an uplink of the 1 Gbps that this gateway sends, the shares hold.

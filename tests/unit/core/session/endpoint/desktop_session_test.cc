@@ -443,6 +443,20 @@ TEST_F(DesktopSessionTest, ClosesPrimaryWhenStandbyReportsRevocation) {
   EXPECT_EQ(get_ranked_gateway(0).connection_handle, 0);
 }
 
+// The gateway's messages keep postponing every other timer of a desktop that streams without a standby.
+TEST_F(DesktopSessionTest, HasTimerForTokenRenewal) {
+  for (const Duration renewal_delay : {1'013ms, 1'037ms, 1'061ms}) {
+    observer_.token_request_times.clear();
+    config_.token_age = 50s - renewal_delay;
+    FakeFleet fleet(kGatewayCount);
+    const Timestamp renewal_time = fleet.get_time() + renewal_delay;
+    const auto session = create_desktop_session(config_, {}, fleet, observer_, fleet.get_time());
+    fleet.run_session(*session, 2s);
+
+    EXPECT_THAT(observer_.token_request_times, ElementsAre(renewal_time));
+  }
+}
+
 TEST_F(DesktopSessionTest, RequestsTokenAtHalfLifeAndRenewsItOnEveryConnection) {
   config_.token_age = 40s;
   start_session(9s);

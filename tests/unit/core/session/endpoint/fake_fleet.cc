@@ -153,12 +153,13 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
         gateway.outbox.emplace_back(LedgerReceipt{handover.handover_id});
       },
       [&](const DetachClient& detachment) {
-        if (detachment.connection_id == 0) return;  // It only carries a DeferredMessage.
         gateway.detachments.push_back(detachment);
         gateway.client.reset();
       },
       [&](const LossNotice& notice) { gateway.notices.push_back(notice); },
       [&](const PeerMessage& message) { handle_peer_message(gateway, message); },
+      [](const DeferredMessage& /*message*/) {},
+      [](UnknownMessage /*message*/) { ADD_FAILURE() << "the desktop sent an unknown message"; },
       [&](const TokenRenewal& /*renewal*/) { ++gateway.renewal_count; },
       [&](const Close& close) { close_connections(gateway, close); },
       [&](const CursorUpdate& update) { gateway.cursor_indexes.push_back(update.index); }};

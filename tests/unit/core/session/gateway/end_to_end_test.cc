@@ -235,32 +235,6 @@ TEST_F(EndToEndTest, ReportsChangedFrameAndRecovers) {
   EXPECT_EQ(desktop_events_.grants[0].reference_index, keyframe_index);
 }
 
-TEST_F(EndToEndTest, ChangedFrameEndsPassThrough) {
-  start_session();
-  const FrameIndex keyframe_index = submit_frame("first");
-  bool is_full_seal_required = false;
-  gateway_.filter_packet = [&](TestPacket& packet) {
-    if (packet.bytes.size() > 5'000) packet.bytes[2'500] ^= 1;
-    if (packet.is_datagram && packet.is_to_gateway &&
-        load_header<ClientHeader>(packet.bytes).type == DatagramType::feedback) {
-      Decoder decoder(ByteView(packet.bytes).subspan(sizeof(ClientHeader)));
-      is_full_seal_required = decoder.decode_value<Feedback>().value().requires_full_seal;
-    }
-    return true;
-  };
-  run_for(100ms);
-  EXPECT_FALSE(is_full_seal_required);
-  submit_frame(std::string(5'000, 'x'), keyframe_index);
-  run_for(500ms);
-  EXPECT_TRUE(is_full_seal_required);
-  const std::string content(4'000, 'y');
-  submit_frame(content);
-  run_for(100ms);
-
-  EXPECT_EQ(client_events_.outcomes.back(), content);
-  EXPECT_EQ(gateway_.pass_through_count, 0);
-}
-
 TEST_F(EndToEndTest, RestartOfEitherEndRenewsKeysAndResetsChannels) {
   start_session();
   send_all_content(kContent);

@@ -402,24 +402,6 @@ TEST_F(SessionLifecycleTest, ClosingReaderAcknowledgesTheLastBytes) {
   EXPECT_EQ(desktop_.session->get_channels()->poll_backlog(1), 0);
 }
 
-TEST_F(SessionLifecycleTest, DesktopClosesPromptlyIfItsReachableClientSendsNoEarlyAnswer) {
-  // A client of release 0.2.0 sends ClientEnd only after its primary has closed.
-  for (const GatewayId gateway_id : {0, 1}) {
-    fleet_.get_gateway(gateway_id).filter_packet = [](const TestPacket& packet) {
-      if (packet.is_datagram || !packet.is_to_gateway) return true;
-      const auto message = Decoder(packet.bytes).decode_value<ClientToGateway>();
-      const auto* forwarded = message ? std::get_if<PeerMessage>(&*message) : nullptr;
-      const auto content =
-          Decoder(forwarded != nullptr ? forwarded->payload : ByteView{}).decode_value<ClientToDesktop>();
-      return !content || !std::holds_alternative<ClientEnd>(*content);
-    };
-  }
-  desktop_.session->close_session(fleet_.get_time());
-  fleet_.run_for(500ms);
-
-  EXPECT_TRUE(desktop_.session->is_closed());
-}
-
 TEST(DesktopOrderTest, RestartedDesktopIsAcceptedDespiteSlowWallClock) {
   TestFleet fleet(2);
   FleetDesktop& older = fleet.start_desktop();

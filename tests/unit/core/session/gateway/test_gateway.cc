@@ -24,15 +24,9 @@ ByteVector open_datagram(AeadCipher& cipher, std::uint64_t nonce, std::size_t he
   return bytes;
 }
 
-/// Returns a pass-through fragment without its flag, so that it is sealed again like any other datagram.
 ByteVector open_gateway_datagram(AeadCipher& cipher, ByteView datagram) {
   const auto header = load_header<GatewayHeader>(datagram);
-  if ((header.type_and_flag & GatewayHeader::kPassThroughFlag) == 0) {
-    return open_datagram(cipher, header.nonce, get_header_size(header), datagram);
-  }
-  ByteVector bytes(datagram.begin(), datagram.end() - kAeadTagSize);
-  bytes[0] ^= GatewayHeader::kPassThroughFlag;
-  return bytes;
+  return open_datagram(cipher, header.nonce, get_header_size(header), datagram);
 }
 
 ByteVector seal_datagram(AeadCipher& cipher, std::uint64_t nonce, std::size_t header_size, ByteView bytes) {
@@ -204,7 +198,6 @@ Timestamp TestGateway::send_bursts(std::span<OutgoingBurst> bursts) {
     for (ByteView rest = burst.bytes; !rest.empty(); ++accepted_count) {
       const ByteView datagram = rest.first(std::min<std::size_t>(rest.size(), burst.segment_size));
       rest = rest.subspan(datagram.size());
-      if ((datagram[0] & GatewayHeader::kPassThroughFlag) != 0) ++pass_through_count;
       send_packet({.stream_id = stream_id,
                    .is_to_gateway = false,
                    .is_datagram = true,

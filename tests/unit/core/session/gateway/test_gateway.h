@@ -105,7 +105,6 @@ class TestGateway final : private GatewayIo {
   std::function<void(TestPacket)> route_packet = [this](TestPacket packet) { queue_packet(std::move(packet)); };
   /// Sees each packet before its delivery, and returns false to drop it.
   std::function<bool(TestPacket&)> filter_packet = [](TestPacket&) { return true; };
-  int pass_through_count = 0;  // Of the fragments that the shard has sent.
 
   /// Sees each sealed datagram after its delivery to the gateway.
   std::function<void(ByteView)> observe_datagram = [](ByteView) {};

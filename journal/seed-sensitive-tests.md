@@ -1,0 +1,33 @@
+# Tests that passed by the luck of their seed
+
+## Problem
+
+`vuora/3` adds one byte to most messages, and the new shard hash moves sessions between workers. Neither changes a rule of
+scheduling or rates, yet 13 simulated tests changed their result. Six were seeds that had been expected to fail and now passed.
+
+## Measurement
+
+Each scenario was simulated with other values of its `seed`, which moves the traces' offsets and the links' losses, on both builds.
+
+| Scenario | Fails at 779f3ced | Fails with `vuora/3` |
+| --- | --- | --- |
+| Fault seed 41001343, `fair_share` | 6 of 16 | 8 of 16 |
+| 41007873, `fair_share` | 15 of 16 | 15 of 16 |
+| 2000097019451, `pacing_rate` | 10 of 16 | 11 of 16 |
+| 2000097014871, `true_reason` | 2 of 8 | 3 of 8 |
+| A halved uplink: light p99 over 5 ms | 12 of 16; median 5.8, worst 23 | 14 of 16; median 7.1, worst 22 |
+| A dip through jitter: estimate stays under 20 Mbps | 4 of 48 sessions | 4 of 48 |
+| Repeated large keyframes: any clause | 5 of 16 | 6 of 16 |
+
+So these are open bugs of 779f3ced, which its tests missed by one lucky draw each.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Keep every datagram's size, and the old hash for small ids | Not built. A stream's bytes share the link too, so one longer `Welcome` is enough to change a run. With the old hash, 17 tests changed. |
+| Choose new seeds that pass | It would hide the same bugs again. |
+| Bound only the number of failing replayed seeds | Weaker: a returned bug could hide behind a lucky pass. |
+| **Record each as an expected failure, with its seed unchanged** | Chosen, only where 779f3ced fails the same clause about as often. |
+
+The three tests with thresholds now state what holds over several seeds or sessions, and expect the rest to fail.
