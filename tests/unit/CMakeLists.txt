@@ -1,6 +1,7 @@
 find_package(GTest REQUIRED)
 
 # Run as one process each, these suites would take most of a sanitizer run's time, on one core.
+# They must use only the virtual clock, because CI runs them beside the compilers.
 set(sharded_suites lab_simulator core_transport core_session_gateway)
 set(shard_count 16)
 
@@ -13,6 +14,7 @@ function(vuora_add_test_shards suite)
   foreach(index RANGE ${last_index})
     vuora_add_test(${suite}.${index} ${suite}_test ${ARGN})
     set_property(TEST ${suite}.${index} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${shard_count} GTEST_SHARD_INDEX=${index})
+    set_property(TEST ${suite}.${index} PROPERTY LABELS simulated)
     if(suite STREQUAL "lab_simulator")
       set_property(TEST ${suite}.${index} PROPERTY COST 1) # The longest tests start first.
     endif()
