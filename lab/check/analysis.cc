@@ -7,6 +7,7 @@
 #include "lab/check/burst_checks.h"
 #include "lab/check/channel_checks.h"
 #include "lab/check/frame_checks.h"
+#include "lab/check/host_tables.h"
 #include "lab/check/ledger_checks.h"
 #include "lab/check/link_rate_check.h"
 #include "lab/check/messages.h"
@@ -14,6 +15,7 @@
 #include "lab/check/picture_checks.h"
 #include "lab/check/promise_limits.h"
 #include "lab/check/share_check.h"
+#include "lab/check/time_breakdown.h"
 
 namespace vuora {
 namespace {
@@ -22,6 +24,21 @@ namespace {
 struct BurstStatistics {
   Duration max_flow_burst{};
   Duration max_gateway_burst{};
+};
+
+/// What one shard finds. merge_value combines it with that of the others.
+struct RunMeasurements {
+  ClauseResults clauses;
+  std::vector<CrashDoubt> crash_doubts;
+  ShareStatistics shares;
+  BurstStatistics bursts;
+  std::vector<GroupStatistics> groups;
+  std::vector<GatewayStatistics> gateways;
+  std::vector<std::vector<FaultRecovery>> recoveries;
+  MovesByGroup moves;
+  ChannelsByGroup channels;
+  std::map<std::size_t, LinkChangeTimes> link_changes;
+  TimeBreakdown times;
 };
 
 /// The results of the checks that need only one session's records at a time.
@@ -38,6 +55,7 @@ SessionResults check_sessions(const CheckContext& context) {
   std::vector<Duration> max_bursts(session_count);
   run_for_each_index(session_count, [&](std::size_t index) {
     const SessionRecords& session = context.run.sessions[index];
+    if (!session.is_judged()) return;
     for (const auto check : {check_frames, check_input, check_channels, check_pictures, check_keyframes}) {
       check(context, session, clauses[index]);
     }
@@ -72,6 +90,7 @@ void decide_verdicts(const CheckContext& context, RunAnalysis& analysis) {
   }
   for (const Clause clause : kEnumValues<Clause>) {
     const ClauseResult& result = analysis.clauses[clause];
+    analysis.clause_examples.push_back(result.examples);
     const Verdict verdict = get_verdict(result, is_valid(context));
     PromiseResult& promise = analysis.promises.at(get_promise_number(clause) - 1);
     if (verdict != Verdict::holds || exercises_promise(clause)) promise.verdict = std::max(promise.verdict, verdict);
@@ -129,9 +148,12 @@ std::optional<double> compute_smooth_percent(std::span<const GroupStatistics> gr
   return compute_percent(smooth_second_count, second_count);
 }
 
-std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const GroupStatistics> groups,
-                                       const ShareStatistics& shares, const BurstStatistics& bursts,
+std::vector<RunFigure> collect_figures(const RunRecords& run, const RunMeasurements& measurements,
                                        const RigHealth& rig) {
+  const std::vector<GroupStatistics>& groups = measurements.groups;
+  const ShareStatistics& shares = measurements.shares;
+  const BurstStatistics& bursts = measurements.bursts;
+  std::int64_t host_network_drop_count = 0;
   std::optional<double> light_p99;
   std::optional<double> remaining_light_p99;
   Duration worst_freeze{};
@@ -139,6 +161,7 @@ std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const Gr
   for (const GroupStatistics& group : groups) {
     worst_freeze = std::max(worst_freeze, group.pictures.worst_freeze);
     left_out_seconds += group.left_out_seconds;
+    host_network_drop_count += group.host_network_drop_count;
     if (!group.is_light) continue;
     light_p99 = std::max(light_p99, group.frame_delays.compute_quantile(0.99));
     remaining_light_p99 = std::max(remaining_light_p99,
@@ -147,62 +170,85 @@ std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const Gr
   std::uint64_t prefaulted_bytes = 0;
   for (const HostSettingsRow& host : run.host_settings) prefaulted_bytes += host.prefaulted_bytes;
   const auto to_percent = [](std::optional<double> fraction) { return fraction ? Cell(100 * *fraction) : Cell(); };
-  return {{"light_p99_ms", "p99 frame delay of the worst light group (ms)", light_p99},
-          {"smooth_percent", "Smooth seconds (%)", compute_smooth_percent(groups, &GroupStatistics::pictures)},
-          {"gbps_per_core", "Wire Gbps per gateway core", compute_gbps_per_core(run, std::nullopt)},
-          {"oldest_picture_ms", "Oldest picture on a screen (ms)", find_oldest_picture(groups)},
-          {"worst_freeze_ms", "Longest freeze of a changing screen (ms)", to_milliseconds(worst_freeze)},
-          {"max_share_error_percent", "Largest error of a 1 s share (%)", to_percent(shares.max_error)},
-          {"max_share_spread_percent", "Largest spread of 1 s shares by weight (%)", to_percent(shares.max_spread)},
-          {"max_shortfall_percent", "Largest shortfall of a saturated gateway from its pacing rate (%)",
-           to_percent(shares.max_shortfall)},
-          {"max_excluded_stall_ms", "Most stall time taken out of a window (ms)",
-           to_milliseconds(shares.max_excluded_stall)},
-          {"max_flow_burst_ms", "Longest burst of a flow (ms)", to_milliseconds(bursts.max_flow_burst)},
-          {"max_gateway_burst_ms", "Longest burst of a gateway (ms)", to_milliseconds(bursts.max_gateway_burst)},
-          {"max_rig_lateness_ms", "Worst lateness of the test rig (ms)", to_milliseconds(rig.get_max_lateness())},
-          {"left_out_seconds", "Session-seconds with a late test rig", left_out_seconds},
-          {"light_p99_without_late_rig_ms", "Light p99 without them (ms)", remaining_light_p99},
-          {"smooth_without_late_rig_percent", "Smooth seconds without them (%)",
-           compute_smooth_percent(groups, &GroupStatistics::pictures_without_late_rig)},
-          {"prefaulted_mb", "Memory that the test rig prefaulted (MB)", prefaulted_bytes / 1'000'000},
-          {"whole_burst_relays", "Relays that delivered whole bursts",
-           std::ranges::count_if(run.host_settings, &HostSettingsRow::delivers_whole_bursts)}};
+  return {
+      {"light_p99_ms", "p99 frame delay of the worst light group (ms)", light_p99},
+      {"smooth_percent", "Smooth seconds (%)", compute_smooth_percent(groups, &GroupStatistics::pictures)},
+      {"gbps_per_core", "Wire Gbps per gateway core", compute_gbps_per_core(run, measurements.gateways, std::nullopt)},
+      {"oldest_picture_ms", "Oldest picture on a screen (ms)", find_oldest_picture(groups)},
+      {"worst_freeze_ms", "Longest freeze of a changing screen (ms)", to_milliseconds(worst_freeze)},
+      {"max_share_error_percent", "Largest error of a 1 s share (%)", to_percent(shares.max_error)},
+      {"max_share_spread_percent", "Largest spread of 1 s shares by weight (%)", to_percent(shares.max_spread)},
+      {"max_shortfall_percent", "Largest shortfall of a saturated gateway from its pacing rate (%)",
+       to_percent(shares.max_shortfall)},
+      {"max_excluded_stall_ms", "Most stall time taken out of a window (ms)",
+       to_milliseconds(shares.max_excluded_stall)},
+      {"max_flow_burst_ms", "Longest burst of a flow (ms)", to_milliseconds(bursts.max_flow_burst)},
+      {"max_gateway_burst_ms", "Longest burst of a gateway (ms)", to_milliseconds(bursts.max_gateway_burst)},
+      {"max_rig_lateness_ms", "Worst lateness of the test rig (ms)", to_milliseconds(rig.get_max_lateness())},
+      {"left_out_seconds", "Session-seconds with a late test rig", left_out_seconds},
+      {"light_p99_without_late_rig_ms", "Light p99 without them (ms)", remaining_light_p99},
+      {"smooth_without_late_rig_percent", "Smooth seconds without them (%)",
+       compute_smooth_percent(groups, &GroupStatistics::pictures_without_late_rig)},
+      {"host_network_drops", "Datagrams that the network between the hosts lost", host_network_drop_count},
+      {"prefaulted_mb", "Memory that the test rig prefaulted (MB)", prefaulted_bytes / 1'000'000},
+      {"whole_burst_relays", "Relays that delivered whole bursts",
+       std::ranges::count_if(run.host_settings, &HostSettingsRow::delivers_whole_bursts)}};
+}
+
+RunMeasurements measure_shard(const CheckContext& context) {
+  const RunRecords& run = context.run;
+  RunMeasurements result;
+  SessionResults sessions;
+  run_in_parallel({
+      [&] { sessions = check_sessions(context); },
+      [&] { result.shares = check_shares(context, result.clauses); },
+      [&] {
+        result.bursts.max_gateway_burst = check_gateway_bursts(context, result.clauses);
+        check_link_rates(context, result.clauses);
+        result.gateways = compute_gateway_statistics(run);
+      },
+      [&] { result.crash_doubts = check_ledger(context, result.clauses); },
+      [&] {
+        result.recoveries = check_resumes(context, result.clauses);
+        result.channels = sum_channels(run);
+        result.link_changes = measure_link_changes(run);
+        result.times = measure_time_breakdown(context);
+      },
+      [&] { result.groups = compute_group_statistics(run, context.rig); },
+  });
+  merge_value(result.clauses, sessions.clauses);
+  result.bursts.max_flow_burst = sessions.max_burst;
+  result.moves = sum_moves(run, sessions.moves);
+  return result;
 }
 
 }  // namespace
 
 RunAnalysis analyze_run(const RunRecords& run) {
   const CheckContext context(run);
-  RunAnalysis analysis;
-  SessionResults sessions;
-  ShareStatistics shares;
-  Duration max_gateway_burst{};
-  ResultTable gateway_table;
-  run_in_parallel({
-      [&] { sessions = check_sessions(context); },
-      [&] { shares = check_shares(context, analysis.clauses); },
-      [&] {
-        max_gateway_burst = check_gateway_bursts(context, analysis.clauses);
-        check_link_rates(context, analysis.clauses);
-      },
-      [&] { check_ledger(context, analysis.clauses); },
-      [&] { analysis.recoveries = check_resumes(context, analysis.clauses); },
-      [&] {
-        analysis.groups = compute_group_statistics(run, context.rig);
-        analysis.tables = build_group_tables(run.scenario, analysis.groups);
-        gateway_table = build_gateway_table(run, analysis.groups);
-      },
-  });
-  for (const Clause clause : kEnumValues<Clause>) analysis.clauses[clause].add_cases(sessions.clauses[clause]);
+  RunMeasurements totals = run.shard.merge_values(measure_shard(context), Recipients::first_shard);
+  if (run.shard.index > 0) return {};
+  mark_light_groups(run, totals.groups);
+  check_crash_doubts(context, totals.crash_doubts, totals.clauses);
+  RunAnalysis analysis{.clauses = totals.clauses};
   decide_verdicts(context, analysis);
-  analysis.figures =
-      collect_figures(run, analysis.groups, shares, {sessions.max_burst, max_gateway_burst}, context.rig);
+  for (std::vector<FaultRecovery>& recoveries : totals.recoveries)
+    std::ranges::move(recoveries, std::back_inserter(analysis.recoveries));
+  std::ranges::stable_sort(analysis.recoveries, {}, &FaultRecovery::time);
+
+  analysis.figures = collect_figures(run, totals, context.rig);
+  analysis.tables = build_group_tables(run.scenario, totals.groups);
   analysis.tables.insert(
       analysis.tables.end(),
-      {build_channel_table(run), build_link_change_table(run), gateway_table, build_stall_table(run),
-       build_fault_table(analysis.recoveries), build_move_table(run, sessions.moves), build_ledger_table(run),
-       build_validity_table(context.rig), build_clause_table(analysis.clauses, is_valid(context))});
+      {build_channel_table(run.scenario, totals.channels, totals.groups),
+       build_link_change_table(run.scenario, totals.link_changes),
+       build_gateway_table(run, totals.gateways, totals.groups), build_stall_table(run, totals.gateways),
+       build_fault_table(analysis.recoveries), build_move_table(run.scenario, totals.moves), build_ledger_table(run)});
+  std::ranges::move(build_time_tables(run, totals.times, totals.groups), std::back_inserter(analysis.tables));
+  analysis.tables.insert(analysis.tables.end(),
+                         {build_host_table(run), build_cpu_table(run), build_validity_table(context.rig),
+                          build_clause_table(analysis.clauses, is_valid(context))});
+  analysis.groups = std::move(totals.groups);
   return analysis;
 }
 
@@ -216,9 +262,11 @@ std::string describe_verdict(const RunAnalysis& analysis) {
   std::string text = numbers.empty() ? "All five promises hold."
                                      : fmt::format("No promise is broken, but promise {} {} not exercised.",
                                                    fmt::join(numbers, " and "), numbers.size() == 1 ? "was" : "were");
-  const double oldest_picture_ms = find_oldest_picture(analysis.groups).value_or(0);
-  if (oldest_picture_ms > to_milliseconds(promise::kMaxPictureAge)) {
-    text += fmt::format(" A picture was {:.1f} s old under an exemption from picture_age.", oldest_picture_ms / 1'000);
+  const auto figure = std::ranges::find(analysis.figures, "oldest_picture_ms", &RunFigure::name);
+  const double* oldest_picture_ms =
+      figure != analysis.figures.end() ? std::get_if<double>(&figure->value.value) : nullptr;
+  if (oldest_picture_ms != nullptr && *oldest_picture_ms > to_milliseconds(promise::kMaxPictureAge)) {
+    text += fmt::format(" A picture was {:.1f} s old under an exemption from picture_age.", *oldest_picture_ms / 1'000);
   }
   return text;
 }

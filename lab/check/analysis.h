@@ -19,8 +19,8 @@ struct PromiseResult {
 
 /// A measurement of the whole run.
 struct RunFigure {
-  std::string_view name;
-  std::string_view description;
+  std::string name;
+  std::string description;
   Cell value;
 };
 
@@ -29,6 +29,7 @@ struct RunAnalysis {
   ClauseResults clauses;
   Verdict verdict = Verdict::holds;  // `inconclusive` for an invalid run.
   std::vector<std::string> failures;
+  std::vector<std::vector<std::string>> clause_examples;  // By row of the table `clauses`.
   std::array<PromiseResult, 5> promises{{{"A frame is shown complete and in order, or reported lost with a reason"},
                                          {"No frame waits more than 250 ms in any queue"},
                                          {"Fair share within 10% over any 1 s, and no burst over 5 ms"},
@@ -40,6 +41,7 @@ struct RunAnalysis {
   std::vector<ResultTable> tables;
 };
 
+/// Of the shards of a run, only the first gets the results.
 [[nodiscard]] RunAnalysis analyze_run(const RunRecords& run);
 
 /// Returns the sentence for the verdict on a whole run.

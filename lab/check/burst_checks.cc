@@ -131,7 +131,7 @@ Duration check_session_bursts(const CheckContext& context, const SessionRecords&
 
 Duration check_gateway_bursts(const CheckContext& context, ClauseResults& results) {
   Duration max_burst{};
-  for (GatewayId gateway = 0; gateway < context.run.gateways.size(); ++gateway) {
+  for (const GatewayId gateway : context.run.judged_gateways) {
     max_burst =
         std::max(max_burst, check_uplink_bursts(context.run, context.rig, gateway, results[Clause::gateway_burst]));
   }

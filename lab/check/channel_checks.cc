@@ -25,23 +25,17 @@ std::int64_t count_bytes_before(const std::vector<ChannelRow>& rows, Duration ti
   return earlier.empty() ? 0 : earlier.back().byte_count;
 }
 
-struct ChannelTotals {
-  std::int64_t written_bytes = 0;
-  std::int64_t read_bytes = 0;
-  std::int64_t measured_bytes = 0;  // Read after the warm-up.
-  Distribution delays;              // From a write until its last byte is read, beyond the one-way delay.
-
-  void add_stream(const StreamRows& stream, const LinkHistory& link, Interval measured) {
-    const std::vector<ChannelRow>& reads = stream[ChannelStage::read];
-    written_bytes += count_bytes_before(stream[ChannelStage::written], kEndOfTime);
-    read_bytes += count_bytes_before(reads, kEndOfTime);
-    measured_bytes += count_bytes_before(reads, measured.end) - count_bytes_before(reads, measured.begin);
-    for (const ChannelRow& write : select_rows(stream[ChannelStage::written], measured, &ChannelRow::time)) {
-      const auto read = std::ranges::lower_bound(reads, write.byte_count, {}, &ChannelRow::byte_count);
-      delays.add_delay(write.time + link.get_settings(write.time).delay, read == reads.end() ? kEndOfTime : read->time);
-    }
+void add_stream(ChannelTotals& totals, const StreamRows& stream, const LinkHistory& link, Interval measured) {
+  const std::vector<ChannelRow>& reads = stream[ChannelStage::read];
+  totals.written_bytes += count_bytes_before(stream[ChannelStage::written], kEndOfTime);
+  totals.read_bytes += count_bytes_before(reads, kEndOfTime);
+  totals.measured_bytes += count_bytes_before(reads, measured.end) - count_bytes_before(reads, measured.begin);
+  for (const ChannelRow& write : select_rows(stream[ChannelStage::written], measured, &ChannelRow::time)) {
+    const auto read = std::ranges::lower_bound(reads, write.byte_count, {}, &ChannelRow::byte_count);
+    totals.delays.add_delay(write.time + link.get_settings(write.time).delay,
+                            read == reads.end() ? kEndOfTime : read->time);
   }
-};
+}
 
 }  // namespace
 
@@ -75,26 +69,32 @@ void check_channels(const CheckContext& context, const SessionRecords& session, 
   }
 }
 
-ResultTable build_channel_table(const RunRecords& run) {
-  std::map<std::pair<std::size_t, ChannelDirection>, ChannelTotals> totals_by_group;
-  std::vector<double> session_seconds(run.groups.size());
+ChannelsByGroup sum_channels(const RunRecords& run) {
+  ChannelsByGroup groups(run.groups.size());
   for (const SessionRecords& session : run.sessions) {
+    if (!session.is_judged()) continue;
     const Duration stop_time = session.plan.stop_time;
     const Interval measured{std::min(std::max(run.scenario.warmup, session.plan.start_time), stop_time), stop_time};
-    session_seconds[session.plan.group_index] += to_seconds(measured.get_length());
     for (const auto& [key, stream] : collect_streams(session)) {
-      totals_by_group[{session.plan.group_index, key.first}].add_stream(stream, run.get_group(session).link, measured);
+      add_stream(groups[session.plan.group_index][key.first], stream, run.get_group(session).link, measured);
     }
   }
+  return groups;
+}
+
+ResultTable build_channel_table(const Scenario& scenario, const ChannelsByGroup& channels,
+                                std::span<const GroupStatistics> groups) {
   ResultTable table{"channels", "Reliable channels (rate per session; delay beyond the one-way delay)"};
-  for (const auto& [key, totals] : totals_by_group) {
-    table.add_row({{"group", run.scenario.groups[key.first].name},
-                   {"direction", get_enum_name(key.second)},
-                   {"written_bytes", totals.written_bytes},
-                   {"read_bytes", totals.read_bytes},
-                   {"read_mbps", compute_mbps(totals.measured_bytes, session_seconds[key.first])},
-                   {"p50_ms", totals.delays.compute_quantile(0.5)},
-                   {"p99_ms", totals.delays.compute_quantile(0.99)}});
+  for (std::size_t index = 0; index < channels.size(); ++index) {
+    for (const auto& [direction, totals] : channels[index]) {
+      table.add_row({{"group", scenario.groups[index].name},
+                     {"direction", get_enum_name(direction)},
+                     {"written_bytes", totals.written_bytes},
+                     {"read_bytes", totals.read_bytes},
+                     {"read_mbps", compute_mbps(totals.measured_bytes, groups[index].session_seconds)},
+                     {"p50_ms", totals.delays.compute_quantile(0.5)},
+                     {"p99_ms", totals.delays.compute_quantile(0.99)}});
+    }
   }
   return table;
 }

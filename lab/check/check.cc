@@ -9,6 +9,7 @@
 
 #include "core/base/error.h"
 #include "lab/check/analysis.h"
+#include "lab/check/stored_analysis.h"
 #include "platform/io/file.h"
 #include "platform/text/text_file.h"
 
@@ -42,7 +43,7 @@ nlohmann::ordered_json convert_to_json(const ResultTable& table) {
   return nlohmann::ordered_json::parse(text);
 }
 
-ResultTable build_figure_table(const RunAnalysis& analysis, std::string_view RunFigure::* label) {
+ResultTable build_figure_table(const RunAnalysis& analysis, std::string RunFigure::* label) {
   ResultTable table{"figures", "Whole run"};
   for (const RunFigure& figure : analysis.figures) table.add_row({{"figure", figure.*label}, {"value", figure.value}});
   return table;
@@ -58,10 +59,10 @@ ResultTable build_promise_table(const RunAnalysis& analysis) {
   return table;
 }
 
-nlohmann::ordered_json build_summary(const RunRecords& run, const RunAnalysis& analysis) {
-  nlohmann::ordered_json summary{{"scenario", run.status.scenario_name},
-                                 {"kind", get_enum_name(run.status.kind)},
-                                 {"seed", run.scenario.seed},
+nlohmann::ordered_json build_summary(const RunStatus& status, const Scenario& scenario, const RunAnalysis& analysis) {
+  nlohmann::ordered_json summary{{"scenario", status.scenario_name},
+                                 {"kind", get_enum_name(status.kind)},
+                                 {"seed", scenario.seed},
                                  {"exit_code", kExitCodes[analysis.verdict]},
                                  {"failures", analysis.failures},
                                  {"promises", convert_to_json(build_promise_table(analysis))}};
@@ -69,9 +70,8 @@ nlohmann::ordered_json build_summary(const RunRecords& run, const RunAnalysis& a
     summary["figures"][row["figure"].get<std::string>()] = row["value"];
   }
   for (const ResultTable& table : analysis.tables) summary[table.name] = convert_to_json(table);
-  for (const Clause clause : kEnumValues<Clause>) {
-    summary["clauses"][static_cast<std::size_t>(clause)]["examples"] = analysis.clauses[clause].examples;
-  }
+  for (std::size_t index = 0; index < analysis.clause_examples.size(); ++index)
+    summary["clauses"][index]["examples"] = analysis.clause_examples[index];
   return summary;
 }
 
@@ -85,11 +85,8 @@ void write_summary(const std::filesystem::path& path, const std::string& text) {
   }
 }
 
-}  // namespace
-
-CheckResult check_run(const std::filesystem::path& run_directory, std::ostream& output) {
-  const RunRecords run(run_directory);
-  const RunAnalysis analysis = analyze_run(run);
+CheckResult publish_results(const std::filesystem::path& run_directory, const RunStatus& status,
+                            const Scenario& scenario, const RunAnalysis& analysis, std::ostream& output) {
   std::ostringstream text;
   for (const ResultTable& table : analysis.tables) print_table(text, table);
   print_table(text, build_figure_table(analysis, &RunFigure::description));
@@ -98,8 +95,20 @@ CheckResult check_run(const std::filesystem::path& run_directory, std::ostream& 
   text << describe_verdict(analysis) << '\n';
   // A closed pipe must not prevent the summary, nor a failed write the verdict.
   BOOST_SCOPE_EXIT_ALL(&) { output << text.view(); };
-  write_summary(run_directory / kSummaryFileName, build_summary(run, analysis).dump(2) + '\n');
+  write_summary(run_directory / kSummaryFileName, build_summary(status, scenario, analysis).dump(2) + '\n');
   return {kExitCodes[analysis.verdict], analysis.failures};
+}
+
+}  // namespace
+
+CheckResult check_run(const std::filesystem::path& run_directory, std::ostream& output) {
+  if (has_stored_analysis(run_directory)) {
+    const RunStatus status = read_run_status(run_directory);
+    return publish_results(run_directory, status, load_run_scenario(run_directory), load_stored_analysis(run_directory),
+                           output);
+  }
+  const RunRecords run(run_directory);
+  return publish_results(run_directory, run.status, run.scenario, analyze_run(run), output);
 }
 
 }  // namespace vuora

@@ -312,18 +312,21 @@ Duration find_longest_gap(const SessionRecords& session, Interval interval) {
 
 /// Exempts only as many sessions as lack a slot: those that went longest without a frame or on a gray gateway.
 void add_slot_shortage(const RunRecords& run, const SlotShortage& shortage, ExemptionTable& table) {
-  std::multimap<Duration, SessionId, std::greater<>> sessions_by_gap;
+  std::map<SessionId, Duration> gaps;
   for (const SessionRecords& session : run.sessions) {
     const Interval interval = shortage.interval.clip_to({session.plan.start_time, session.plan.stop_time});
-    if (interval.get_length() == 0s) continue;
+    if (interval.get_length() == 0s || !session.is_judged()) continue;
     Duration gap = find_longest_gap(session, interval);
     for (const Attachment& attachment : session.attachments) {
       for (const GrayFailure& failure : run.gateways[attachment.gateway].gray_failures) {
         gap = std::max(gap, failure.interval.clip_to(attachment.interval).compute_overlap(interval));
       }
     }
-    sessions_by_gap.emplace(gap, session.plan.session_id);
+    gaps[session.plan.session_id] = gap;
   }
+  std::multimap<Duration, SessionId, std::greater<>> sessions_by_gap;
+  for (const auto& [session_id, gap] : run.shard.merge_values(std::move(gaps)))
+    sessions_by_gap.emplace(gap, session_id);
   std::int64_t remaining_count = shortage.max_surplus_count;
   for (const auto& [gap, session_id] : sessions_by_gap) {
     if (remaining_count-- == 0) break;
@@ -401,6 +404,7 @@ ExemptionTable compute_exemptions(const RunRecords& run) {
   ExemptionTable table{.sessions = std::vector<ExemptionList>(run.sessions.size())};
   run_for_each_index(run.sessions.size(), [&](std::size_t index) {
     const SessionRecords& session = run.sessions[index];
+    if (session.scope == SessionScope::absent) return;
     ExemptionList& list = table.sessions[index];
     list = group_lists[session.plan.group_index];
     add_link_share_exemptions(run.links[session.plan.link_index], list);
@@ -411,8 +415,7 @@ ExemptionTable compute_exemptions(const RunRecords& run) {
     const bool is_fleet_outage = fleet_outages.compute_overlap(shortage.interval) == shortage.interval.get_length();
     if (!is_fleet_outage) add_slot_shortage(run, shortage, table);
   }
-  for (GatewayId gateway = 0; gateway < run.gateways.size(); ++gateway)
-    add_gateway_exemptions(run, gateway, table.gateways);
+  for (const GatewayId gateway : run.judged_gateways) add_gateway_exemptions(run, gateway, table.gateways);
   return table;
 }
 

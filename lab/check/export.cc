@@ -7,6 +7,8 @@
 
 #include "lab/check/messages.h"
 #include "lab/check/session_table.h"
+#include "lab/check/shard_plan.h"
+#include "lab/check/stored_analysis.h"
 #include "lab/records/connection_rows.h"
 #include "lab/records/placement_rows.h"
 #include "platform/text/quote_text.h"
@@ -256,6 +258,11 @@ void export_table(const std::filesystem::path& run_directory, std::string_view t
   TablePrinter printer(output, TableFormat::csv, column_names);
   definition->export_rows({run_directory, scenario, printer});
   printer.finish_table();
+  if (has_stored_analysis(run_directory) &&
+      (is_divided_table(table_name) || table_name == "audio" || table_name == "exemptions")) {
+    throw std::runtime_error(
+        "the check was divided, so each host's output directory has only its own rows of this table");
+  }
   if (!status.is_finished) throw std::runtime_error("the run did not finish, so the table may be incomplete");
 }
 

@@ -97,6 +97,7 @@ FluidModel::FluidModel(const CheckContext& context)
 
 void FluidModel::add_session_flows(const SessionRecords& session, const ExemptionList& exemptions) {
   for (const Attachment& attachment : session.attachments) {
+    if (!run_.shard.has_gateway(attachment.gateway)) continue;
     const Interval traffic_interval = get_traffic_interval(session, attachment);
     flows_.push_back(
         {.session = &session,
@@ -152,7 +153,7 @@ void FluidModel::run_step() {
     drain_link_queue(flow_indexes, step);
     divide_shared_link(flow_indexes, step);
   }
-  for (GatewayId gateway = 0; gateway < flows_by_gateway_.size(); ++gateway) serve_gateway(gateway, step);
+  for (const GatewayId gateway : run_.judged_gateways) serve_gateway(gateway, step);
 }
 
 void FluidModel::read_records(std::size_t flow_index, Interval step) {

@@ -11,23 +11,14 @@ constexpr Duration kNegligibleDebt = 1ms;
 /// Long enough that a burst within the ceiling adds little to a measured rate.
 constexpr Duration kRateWindow = 250ms;
 
-struct MeasuredLoad {
-  double offered_bytes = 0;
-  std::int64_t shown_bytes = 0;
-  std::int64_t frame_count = 0;
-  EnumArray<LossReason, std::int64_t> discarded_counts;
-  std::optional<double> cpu_seconds;
-  std::optional<double> max_rss_megabytes;
-};
-
-std::vector<MeasuredLoad> measure_loads(const RunRecords& run) {
-  std::vector<MeasuredLoad> loads(run.gateways.size());
+void add_frame_loads(const RunRecords& run, std::vector<GatewayStatistics>& loads) {
   const Interval measured = run.get_measured_interval();
   for (const SessionRecords& session : run.sessions) {
+    if (!session.is_judged()) continue;
     for (const SendRow& send : session.sends) {
       const CapturedRow* frame = session.find_frame(send.frame_index);
       if (frame == nullptr || !measured.contains(frame->capture_time)) continue;
-      MeasuredLoad& load = loads[send.gateway];
+      GatewayStatistics& load = loads[send.gateway];
       load.offered_bytes += compute_offered_bytes(*frame);
       ++load.frame_count;
       if (send.is_discarded) ++load.discarded_counts[send.reason];
@@ -37,14 +28,22 @@ std::vector<MeasuredLoad> measure_loads(const RunRecords& run) {
       if (outcome.is_shown && frame != nullptr) loads[outcome.gateway].shown_bytes += frame->size_bytes;
     }
   }
+}
+
+struct ProcessUsage {
+  std::optional<double> cpu_seconds;
+  std::optional<double> max_rss_megabytes;
+};
+
+ProcessUsage sum_gateway_usage(const RunRecords& run, std::optional<GatewayId> gateway) {
+  ProcessUsage usage;
   for (const ProcessRow& process : run.processes) {
-    if (process.role != ProcessRole::gateway || process.index >= loads.size() || process.cpu_s <= 0) continue;
-    MeasuredLoad& load = loads[process.index];
-    load.cpu_seconds = load.cpu_seconds.value_or(0) + process.cpu_s;
-    load.max_rss_megabytes =
-        std::max(load.max_rss_megabytes.value_or(0), static_cast<double>(process.max_rss_bytes) / 1e6);
+    if (process.role != ProcessRole::gateway || process.index != gateway.value_or(process.index) || process.cpu_s <= 0)
+      continue;
+    usage = {usage.cpu_seconds.value_or(0) + process.cpu_s,
+             std::max(usage.max_rss_megabytes.value_or(0), static_cast<double>(process.max_rss_bytes) / 1e6)};
   }
-  return loads;
+  return usage;
 }
 
 std::optional<double> compute_gateway_light_p99(std::span<const GroupStatistics> groups, GatewayId gateway) {
@@ -57,8 +56,7 @@ std::optional<double> compute_gateway_light_p99(std::span<const GroupStatistics>
   return p99;
 }
 
-void add_stall_row(ResultTable& table, const RunRecords& run, GatewayId gateway_id, Interval stall) {
-  const GatewayRecords& gateway = run.gateways[gateway_id];
+StallRepayment measure_repayment(const RunRecords& run, const GatewayRecords& gateway, Interval stall) {
   WireBytes max_debt;
   Duration repaid_time = kEndOfTime;
   for (const UplinkRow& row : select_rows(gateway.uplink, {stall.begin, kEndOfTime}, &UplinkRow::time)) {
@@ -73,11 +71,16 @@ void add_stall_row(ResultTable& table, const RunRecords& run, GatewayId gateway_
   for (Duration time = stall.end; time < std::min(repaid_time, run.scenario.duration); time += kFluidStep) {
     peak_rate = std::max(peak_rate, gateway.sum_wire_bytes({time, time + kRateWindow}) / kRateWindow);
   }
+  return {stall, max_debt, repaid_time, peak_rate};
+}
+
+void add_stall_row(ResultTable& table, const RunRecords& run, GatewayId gateway_id, const StallRepayment& repayment) {
+  const auto& [stall, max_debt, repaid_time, peak_rate] = repayment;
   const double repayment_ms =
       repaid_time == kEndOfTime ? std::numeric_limits<double>::infinity() : to_milliseconds(repaid_time - stall.end);
   table.add_row({{"time_s", to_seconds(stall.begin)},
                  {"gateway", gateway_id},
-                 {"injected", has_fault(gateway.faults, {Action::pause_gateway}, stall)},
+                 {"injected", has_fault(run.gateways[gateway_id].faults, {Action::pause_gateway}, stall)},
                  {"stall_ms", to_milliseconds(stall.get_length())},
                  {"debt_mb", static_cast<double>(max_debt.count) / 1e6},
                  {"repayment_ms", repayment_ms},
@@ -86,51 +89,59 @@ void add_stall_row(ResultTable& table, const RunRecords& run, GatewayId gateway_
 
 }  // namespace
 
-std::optional<double> compute_gbps_per_core(const RunRecords& run, std::optional<GatewayId> gateway) {
-  double cpu_seconds = 0;
-  for (const ProcessRow& process : run.processes) {
-    if (process.role == ProcessRole::gateway && (!gateway || process.index == *gateway)) cpu_seconds += process.cpu_s;
+std::vector<GatewayStatistics> compute_gateway_statistics(const RunRecords& run) {
+  std::vector<GatewayStatistics> gateways(run.gateways.size());
+  add_frame_loads(run, gateways);
+  for (const GatewayId gateway : run.judged_gateways) {
+    const GatewayRecords& records = run.gateways[gateway];
+    gateways[gateway].wire_bytes = records.sum_wire_bytes(run.get_measured_interval()).count;
+    gateways[gateway].whole_run_wire_bytes = records.sum_wire_bytes({0s, kEndOfTime}).count;
+    for (const Interval& stall : records.stalls.find_intersecting({0s, run.scenario.duration})) {
+      gateways[gateway].stalls.push_back(measure_repayment(run, records, stall));
+    }
   }
-  WireBytes wire_bytes;
-  for (GatewayId index = 0; index < run.gateways.size(); ++index) {
-    if (!gateway || index == *gateway) wire_bytes += run.gateways[index].sum_wire_bytes({0s, kEndOfTime});
-  }
-  return compute_ratio(wire_bytes.count, cpu_seconds, 8e-9);
+  return gateways;
 }
 
-ResultTable build_gateway_table(const RunRecords& run, std::span<const GroupStatistics> groups) {
+std::optional<double> compute_gbps_per_core(const RunRecords& run, std::span<const GatewayStatistics> gateways,
+                                            std::optional<GatewayId> gateway) {
+  std::int64_t wire_bytes = 0;
+  for (const GatewayStatistics& statistics : gateway ? gateways.subspan(*gateway, 1) : gateways)
+    wire_bytes += statistics.whole_run_wire_bytes;
+  return compute_ratio(wire_bytes, sum_gateway_usage(run, gateway).cpu_seconds.value_or(0), 8e-9);
+}
+
+ResultTable build_gateway_table(const RunRecords& run, std::span<const GatewayStatistics> gateways,
+                                std::span<const GroupStatistics> groups) {
   ResultTable table{"gateways", "Gateways (offered, wire and shown: of the uplink; shed: of the frames)"};
   const Interval measured = run.get_measured_interval();
   const double seconds = to_seconds(measured.get_length());
   const double uplink_bytes = run.get_uplink_rate().bytes_per_second * seconds;
-  const std::vector<MeasuredLoad> loads = measure_loads(run);
-  for (GatewayId gateway = 0; gateway < loads.size(); ++gateway) {
-    const MeasuredLoad& load = loads[gateway];
-    const std::int64_t wire_bytes = run.gateways[gateway].sum_wire_bytes(measured).count;
+  for (GatewayId gateway = 0; gateway < gateways.size(); ++gateway) {
+    const GatewayStatistics& load = gateways[gateway];
+    const ProcessUsage usage = sum_gateway_usage(run, gateway);
     const std::int64_t shed_count = load.discarded_counts[LossReason::shed] +
                                     load.discarded_counts[LossReason::superseded] +
                                     load.discarded_counts[LossReason::reference_lost];
     table.add_row({{"gateway", gateway},
-                   {"wire_mbps", compute_mbps(wire_bytes, seconds)},
+                   {"wire_mbps", compute_mbps(load.wire_bytes, seconds)},
                    {"offered_percent", compute_percent(load.offered_bytes, uplink_bytes)},
-                   {"wire_percent", compute_percent(wire_bytes, uplink_bytes)},
+                   {"wire_percent", compute_percent(load.wire_bytes, uplink_bytes)},
                    {"shown_percent", compute_percent(load.shown_bytes, uplink_bytes)},
                    {"shed_percent", compute_percent(shed_count, load.frame_count)},
                    {"expired", load.discarded_counts[LossReason::deadline_expired]},
-                   {"cpu_s", load.cpu_seconds},
-                   {"gbps_per_core", compute_gbps_per_core(run, gateway)},
-                   {"rss_mb", load.max_rss_megabytes},
+                   {"cpu_s", usage.cpu_seconds},
+                   {"gbps_per_core", compute_gbps_per_core(run, gateways, gateway)},
+                   {"rss_mb", usage.max_rss_megabytes},
                    {"light_p99_ms", compute_gateway_light_p99(groups, gateway)}});
   }
   return table;
 }
 
-ResultTable build_stall_table(const RunRecords& run) {
+ResultTable build_stall_table(const RunRecords& run, std::span<const GatewayStatistics> gateways) {
   ResultTable table{"stalls", "Stalls and the repayment of their debt"};
   for (GatewayId gateway = 0; gateway < run.gateways.size(); ++gateway) {
-    for (const Interval& stall : run.gateways[gateway].stalls.find_intersecting({0s, run.scenario.duration})) {
-      add_stall_row(table, run, gateway, stall);
-    }
+    for (const StallRepayment& repayment : gateways[gateway].stalls) add_stall_row(table, run, gateway, repayment);
   }
   return table;
 }

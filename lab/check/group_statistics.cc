@@ -106,6 +106,7 @@ void add_wire(const SessionRecords& session, Interval measured, GroupStatistics&
   for (const RelayDropRow& row : select_rows(session.drops, measured, &RelayDropRow::time)) {
     const bool is_queue_drop = row.cause == RelayDropCause::link_queue || row.cause == RelayDropCause::uplink_queue ||
                                row.cause == RelayDropCause::policer;
+    if (row.cause == RelayDropCause::host_network) statistics.host_network_drop_count += row.datagram_count;
     if (is_queue_drop) statistics.queue_drop_count += row.datagram_count;
   }
 }
@@ -138,6 +139,34 @@ WireRate compute_reference_share(std::span<const FlowDemand> demands, WireRate c
   return std::max(capacity / total_weight, std::min(highest_demand, compute_share_per_weight(demands, capacity)));
 }
 
+}  // namespace
+
+std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run, const RigHealth& rig) {
+  std::vector<GroupStatistics> groups(run.groups.size());
+  std::optional<std::size_t> previous_link_index;
+  for (const SessionRecords& session : run.sessions) {
+    const Interval measured{std::max(run.scenario.warmup, session.plan.start_time), session.plan.stop_time};
+    if (measured.get_length() == 0s || !session.is_judged()) continue;
+    GroupStatistics& statistics = groups[session.plan.group_index];
+    const LinkHistory& link = run.get_group(session).link;
+    statistics.session_seconds += to_seconds(measured.get_length());
+    if (previous_link_index != session.plan.link_index) {
+      statistics.link_capacity_bytes += link.compute_capacity(measured);
+    }
+    previous_link_index = session.plan.link_index;
+    const IntervalSet& late_periods = rig.get_late_periods(session);
+    statistics.left_out_seconds += to_seconds(late_periods.compute_overlap(measured));
+    add_frames(session, link, late_periods, measured, statistics);
+    const std::vector<Picture> pictures = list_pictures(run, session);
+    add_pictures(pictures, {}, measured, statistics.pictures);
+    add_pictures(pictures, late_periods, measured, statistics.pictures_without_late_rig);
+    add_sends(session, measured, statistics);
+    add_wire(session, measured, statistics);
+    add_messages(session, link, measured, statistics);
+  }
+  return groups;
+}
+
 void mark_light_groups(const RunRecords& run, std::vector<GroupStatistics>& groups) {
   const auto compute_demand = [&](std::size_t index) {
     const Group& group = run.scenario.groups[index];
@@ -156,35 +185,6 @@ void mark_light_groups(const RunRecords& run, std::vector<GroupStatistics>& grou
     group.is_light = demand.rate < share * demand.weight / 4 &&
                      demand.rate.bytes_per_second * group.session_seconds < group.link_capacity_bytes / 4;
   }
-}
-
-}  // namespace
-
-std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run, const RigHealth& rig) {
-  std::vector<GroupStatistics> groups(run.groups.size());
-  std::optional<std::size_t> previous_link_index;
-  for (const SessionRecords& session : run.sessions) {
-    const Interval measured{std::max(run.scenario.warmup, session.plan.start_time), session.plan.stop_time};
-    if (measured.get_length() == 0s) continue;
-    GroupStatistics& statistics = groups[session.plan.group_index];
-    const LinkHistory& link = run.get_group(session).link;
-    statistics.session_seconds += to_seconds(measured.get_length());
-    if (previous_link_index != session.plan.link_index) {
-      statistics.link_capacity_bytes += link.compute_capacity(measured);
-    }
-    previous_link_index = session.plan.link_index;
-    const IntervalSet& late_periods = rig.get_late_periods(session);
-    statistics.left_out_seconds += to_seconds(late_periods.compute_overlap(measured));
-    add_frames(session, link, late_periods, measured, statistics);
-    const std::vector<Picture> pictures = list_pictures(run, session);
-    add_pictures(pictures, {}, measured, statistics.pictures);
-    add_pictures(pictures, late_periods, measured, statistics.pictures_without_late_rig);
-    add_sends(session, measured, statistics);
-    add_wire(session, measured, statistics);
-    add_messages(session, link, measured, statistics);
-  }
-  mark_light_groups(run, groups);
-  return groups;
 }
 
 }  // namespace vuora

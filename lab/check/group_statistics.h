@@ -36,12 +36,16 @@ struct GroupStatistics {
   std::int64_t wire_bytes = 0;
   std::int64_t datagram_count = 0;
   std::int64_t queue_drop_count = 0;  // By a queue or a policer.
-  double link_capacity_bytes = 0;     // Of all of its links together.
-  double wire_rate_sum = 0;           // This and the next are over sessions, for Jain's index.
+  std::int64_t host_network_drop_count = 0;
+  double link_capacity_bytes = 0;  // Of all of its links together.
+  double wire_rate_sum = 0;        // This and the next are over sessions, for Jain's index.
   double squared_wire_rate_sum = 0;
   Distribution session_estimates;  // Each session's median capacity estimate, in Mbps.
 };
 
 [[nodiscard]] std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run, const RigHealth& rig);
+
+/// Sets `is_light`, from the statistics of the whole run.
+void mark_light_groups(const RunRecords& run, std::vector<GroupStatistics>& groups);
 
 }  // namespace vuora

@@ -139,23 +139,20 @@ Duration find_rate_recovery_time(const SessionRecords& session, Interval phase, 
   return kEndOfTime;
 }
 
-void add_link_change_row(ResultTable& table, const RunRecords& run, const Event& event, std::size_t group_index) {
+LinkChangeTimes measure_link_change(const RunRecords& run, const Event& event, std::size_t group_index) {
   const LinkHistory& link = run.groups[group_index].link;
   const Interval phase = link.get_phase_interval(event.time);
   const Duration previous_change_time = link.get_phase_interval(event.time - 1ns).begin;
   const bool is_rise = previous_change_time > 0s && event.link.capacity > link.get_settings(event.time - 1ns).capacity;
-  Distribution settling_times;
-  Distribution recovery_times;
+  LinkChangeTimes times;
   for (const SessionRecords& session : run.sessions) {
-    if (session.plan.group_index != group_index || session.plan.stop_time <= event.time) continue;
-    settling_times.add_delay(event.time, find_settling_time(session, phase, event.link.delay));
-    if (is_rise) recovery_times.add_delay(event.time, find_rate_recovery_time(session, phase, previous_change_time));
+    if (!session.is_judged() || session.plan.group_index != group_index || session.plan.stop_time <= event.time)
+      continue;
+    times.settling_times.add_delay(event.time, find_settling_time(session, phase, event.link.delay));
+    if (is_rise)
+      times.recovery_times.add_delay(event.time, find_rate_recovery_time(session, phase, previous_change_time));
   }
-  table.add_row({{"time_s", to_seconds(event.time)},
-                 {"group", run.scenario.groups[group_index].name},
-                 {"capacity_mbps", event.link.capacity.to_mbps()},
-                 {"worst_settling_ms", settling_times.compute_quantile(1)},
-                 {"worst_rate_recovery_ms", recovery_times.compute_quantile(1)}});
+  return times;
 }
 
 }  // namespace
@@ -176,38 +173,55 @@ std::vector<ResultTable> build_group_tables(const Scenario& scenario, std::span<
       build_table("without_late_rig", "Delay and picture without those frames and seconds", add_remainder_row)};
 }
 
-ResultTable build_move_table(const RunRecords& run, std::span<const std::vector<SessionMove>> moves_by_session) {
-  struct MoveTotals {
-    Distribution gaps;
-    std::int64_t max_session_move_count = 0;
-  };
-  std::map<std::pair<std::size_t, MoveEvidence>, MoveTotals> totals_by_cause;
+MovesByGroup sum_moves(const RunRecords& run, std::span<const std::vector<SessionMove>> moves_by_session) {
+  MovesByGroup moves(run.groups.size());
   for (const SessionPlan& session : run.scenario.sessions) {
     EnumArray<MoveEvidence, std::int64_t> move_counts;
     for (const SessionMove& move : moves_by_session[session.session_id]) {
-      MoveTotals& totals = totals_by_cause[{session.group_index, move.cause}];
+      MoveTotals& totals = moves[session.group_index][move.cause];
       totals.gaps.add_sample(to_milliseconds(move.gap));
-      totals.max_session_move_count = std::max(totals.max_session_move_count, ++move_counts[move.cause]);
+      totals.max_session_move_count = std::max(totals.max_session_move_count.value_or(0), ++move_counts[move.cause]);
     }
   }
+  return moves;
+}
+
+ResultTable build_move_table(const Scenario& scenario, const MovesByGroup& moves) {
   ResultTable table{"moves", "Moves between gateways, and the gap that each left in the picture"};
-  for (const auto& [key, totals] : totals_by_cause) {
-    table.add_row({{"group", run.scenario.groups[key.first].name},
-                   {"cause", get_enum_name(key.second)},
-                   {"moves", totals.gaps.get_sample_count()},
-                   {"max_moves_per_session", totals.max_session_move_count},
-                   {"median_gap_ms", totals.gaps.compute_quantile(0.5)},
-                   {"worst_gap_ms", totals.gaps.compute_quantile(1)}});
+  for (std::size_t index = 0; index < moves.size(); ++index) {
+    for (const MoveEvidence cause : kEnumValues<MoveEvidence>) {
+      const MoveTotals& totals = moves[index][cause];
+      if (totals.gaps.get_sample_count() == 0) continue;
+      table.add_row({{"group", scenario.groups[index].name},
+                     {"cause", get_enum_name(cause)},
+                     {"moves", totals.gaps.get_sample_count()},
+                     {"max_moves_per_session", totals.max_session_move_count},
+                     {"median_gap_ms", totals.gaps.compute_quantile(0.5)},
+                     {"worst_gap_ms", totals.gaps.compute_quantile(1)}});
+    }
   }
   return table;
 }
 
-ResultTable build_link_change_table(const RunRecords& run) {
+std::map<std::size_t, LinkChangeTimes> measure_link_changes(const RunRecords& run) {
+  std::map<std::size_t, LinkChangeTimes> changes;
+  for (std::size_t index = 0; index < run.scenario.events.size(); ++index) {
+    const Event& event = run.scenario.events[index];
+    if (event.action == Action::set_link && event.group_index)
+      changes[index] = measure_link_change(run, event, *event.group_index);
+  }
+  return changes;
+}
+
+ResultTable build_link_change_table(const Scenario& scenario, const std::map<std::size_t, LinkChangeTimes>& changes) {
   ResultTable table{"link_changes", "Link changes"};
-  for (const Event& event : run.scenario.events) {
-    if (event.action == Action::set_link && event.group_index) {
-      add_link_change_row(table, run, event, *event.group_index);
-    }
+  for (const auto& [index, times] : changes) {
+    const Event& event = scenario.events[index];
+    table.add_row({{"time_s", to_seconds(event.time)},
+                   {"group", scenario.groups[event.group_index.value_or(0)].name},
+                   {"capacity_mbps", event.link.capacity.to_mbps()},
+                   {"worst_settling_ms", times.settling_times.compute_quantile(1)},
+                   {"worst_rate_recovery_ms", times.recovery_times.compute_quantile(1)}});
   }
   return table;
 }

@@ -67,7 +67,11 @@ struct FlowAccount {
 class LedgerChecker {
  public:
   LedgerChecker(const CheckContext& context, ClauseResults& results)
-      : context_(context), run_(context.run), results_(results), gateways_(run_.gateways.size()) {
+      : context_(context),
+        run_(context.run),
+        results_(results),
+        gateways_(run_.gateways.size()),
+        doubts_(gateways_.size()) {
     for (std::size_t index = 0; index < gateways_.size(); ++index) {
       for (const Fault& fault : run_.gateways[index].faults) {
         if (fault.event->action != Action::kill_gateway) continue;
@@ -77,8 +81,9 @@ class LedgerChecker {
     }
   }
 
-  void check_run() {
+  std::vector<CrashDoubt> check_sessions() {
     for (const SessionRecords& session : run_.sessions) {
+      if (!session.is_judged()) continue;
       check_balances(session);
       for (const auto& [gateway, account] : collect_accounts(session)) {
         check_sent(session, gateway, account);
@@ -86,15 +91,13 @@ class LedgerChecker {
         check_discards(session, gateway, account);
       }
     }
-    for (GatewayId gateway = 0; gateway < gateways_.size(); ++gateway) check_crash_doubt(gateway);
+    return doubts_;
   }
 
  private:
   struct GatewayState {
     std::int64_t kill_count = 0;
     bool has_crash = false;  // A kill that kept the disk.
-    int thread_count = 1;
-    std::int64_t in_doubt_session_count = 0;
   };
 
   void check_balances(const SessionRecords& session) {
@@ -139,7 +142,8 @@ class LedgerChecker {
         ++(account.discard_losses.contains(row.dequeue_time) ? results_[Clause::ledger_discards].exempt_count
                                                              : account.unsent_frame_count);
       }
-      gateways_[row.gateway].thread_count = std::max(gateways_[row.gateway].thread_count, row.shard_index + 1);
+      doubts_[row.gateway].thread_count =
+          std::max<std::optional<int>>(doubts_[row.gateway].thread_count, row.shard_index + 1);
     }
     return accounts;
   }
@@ -152,14 +156,14 @@ class LedgerChecker {
   }
 
   void check_sent(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
-    GatewayState& state = gateways_[gateway];
+    const GatewayState& state = gateways_[gateway];
     const Traffic sent = account.ledger.sent;
     const auto is_within_doubt = [&](Traffic doubt) {
       // The last 100 ms before a host loss already include its last send call.
       const Traffic missing_limit = account.before_host_loss + (state.has_crash ? doubt : Traffic{});
       return is_within(sent, account.wire + doubt) && is_within(account.wire, sent + missing_limit);
     };
-    if (!is_within_doubt({})) ++state.in_doubt_session_count;
+    if (!is_within_doubt({})) ++doubts_[gateway].session_count;
     const bool is_bounded = is_within_doubt(
         {kMaxSendMessage.datagram_count * state.kill_count, kMaxSendMessage.wire_bytes * state.kill_count});
     const bool is_declared = sent == account.wire || !account.ledger.is_complete || sent == Traffic{};
@@ -172,19 +176,6 @@ class LedgerChecker {
                          format_traffic(sent), format_traffic(account.wire),
                          is_bounded ? ", and no record says that it may lack its tail" : "");
     });
-  }
-
-  void check_crash_doubt(GatewayId gateway) {
-    const GatewayState& state = gateways_[gateway];
-    if (state.kill_count == 0) return;
-    const std::int64_t limit = state.kill_count * state.thread_count * std::int64_t{kMaxBatchBurstCount};
-    results_[Clause::ledger_sent].judge_timed_case(
-        state.in_doubt_session_count <= limit, [&] { return context_.rig.has_lost_count(gateway); },
-        [&] {
-          return fmt::format(
-              "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,
-              state.in_doubt_session_count, limit);
-        });
   }
 
   void check_delivery(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
@@ -228,10 +219,30 @@ class LedgerChecker {
   const RunRecords& run_;
   ClauseResults& results_;
   std::vector<GatewayState> gateways_;
+  std::vector<CrashDoubt> doubts_;
 };
 
 }  // namespace
 
-void check_ledger(const CheckContext& context, ClauseResults& results) { LedgerChecker(context, results).check_run(); }
+std::vector<CrashDoubt> check_ledger(const CheckContext& context, ClauseResults& results) {
+  return LedgerChecker(context, results).check_sessions();
+}
+
+void check_crash_doubts(const CheckContext& context, std::span<const CrashDoubt> doubts, ClauseResults& results) {
+  for (GatewayId gateway = 0; gateway < doubts.size(); ++gateway) {
+    const std::int64_t kill_count = std::ranges::count(context.run.gateways[gateway].faults, Action::kill_gateway,
+                                                       [](const Fault& fault) { return fault.event->action; });
+    if (kill_count == 0) continue;
+    const CrashDoubt& doubt = doubts[gateway];
+    const std::int64_t limit = kill_count * doubt.thread_count.value_or(1) * std::int64_t{kMaxBatchBurstCount};
+    results[Clause::ledger_sent].judge_timed_case(
+        doubt.session_count <= limit, [&] { return context.rig.has_lost_count(gateway); },
+        [&] {
+          return fmt::format(
+              "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,
+              doubt.session_count, limit);
+        });
+  }
+}
 
 }  // namespace vuora

@@ -4,7 +4,17 @@
 
 namespace vuora {
 
-/// Judges promise 4: the ledger against itself, and against the relay's counts.
-void check_ledger(const CheckContext& context, ClauseResults& results);
+/// The sessions whose ledger on one gateway differs from the wire by what a kill leaves in doubt.
+struct CrashDoubt {
+  std::int64_t session_count = 0;
+  std::optional<int> thread_count;
+};
+
+/// Judges promise 4 for each session: the ledger against itself, and against the relay's counts. The result is by
+/// gateway.
+std::vector<CrashDoubt> check_ledger(const CheckContext& context, ClauseResults& results);
+
+/// Judges that each kill left at most one send call of each thread in doubt.
+void check_crash_doubts(const CheckContext& context, std::span<const CrashDoubt> doubts, ClauseResults& results);
 
 }  // namespace vuora

@@ -75,7 +75,7 @@ void check_link_rate(const CheckContext& context, std::span<const SessionRecords
 void check_link_rates(const CheckContext& context, ClauseResults& results) {
   for (std::size_t index = 0; index < context.run.sessions.size();) {
     const std::span<const SessionRecords> sessions = context.run.find_link_sessions(context.run.sessions[index]);
-    check_link_rate(context, sessions, results[Clause::link_rate]);
+    if (sessions.front().is_judged()) check_link_rate(context, sessions, results[Clause::link_rate]);
     index += sessions.size();
   }
 }

@@ -26,11 +26,7 @@ double compute_wire_load(const RunRecords& run, GatewayId gateway, Duration time
 
 /// Returns the part of its rate that `gateway` needs at `time` to give each session kOverloadedShare.
 double compute_weight_load(const RunRecords& run, GatewayId gateway, Duration time) {
-  double total_weight = 0;
-  for (const AttachedSession& member : run.gateways[gateway].attached_sessions) {
-    if (member.interval.contains(time)) total_weight += run.scenario.groups[member.session->plan.group_index].weight;
-  }
-  return kOverloadedShare * total_weight / run.get_usable_rate(gateway, time);
+  return kOverloadedShare * run.compute_load(gateway, time).total_weight / run.get_usable_rate(gateway, time);
 }
 
 bool is_more_loaded(const RunRecords& run, GatewayId source, GatewayId target, Duration time) {

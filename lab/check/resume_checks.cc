@@ -98,7 +98,7 @@ class ResumeChecker {
     FaultRecovery recovery{
         .time = fault.interval.begin, .action = fault.event->action, .target = run_.scenario.groups[group_index].name};
     for (const SessionRecords& session : run_.sessions) {
-      if (session.plan.group_index != group_index || session.attachments.empty()) continue;
+      if (!session.is_judged() || session.plan.group_index != group_index || session.attachments.empty()) continue;
       if (!Interval{session.attachments.front().interval.begin, session.plan.stop_time}.contains(fault.interval.end))
         continue;
       recovery.resume_times.add_delay(fault.interval.end, session.find_recovery_time(fault.interval.end));
@@ -216,33 +216,28 @@ void check_keyframes(const CheckContext& context, const SessionRecords& session,
   }
 }
 
-std::vector<FaultRecovery> check_resumes(const CheckContext& context, ClauseResults& results) {
+std::vector<std::vector<FaultRecovery>> check_resumes(const CheckContext& context, ClauseResults& results) {
   const RunRecords& run = context.run;
   ResumeChecker checker(context, results[Clause::resume_time]);
-  std::multimap<Duration, FaultRecovery> recoveries_by_time;
-  for (GatewayId gateway = 0; gateway < run.gateways.size(); ++gateway) {
+  std::vector<std::vector<FaultRecovery>> recoveries(run.gateways.size() + 1);
+  for (const GatewayId gateway : run.judged_gateways) {
     for (const Fault& fault : run.gateways[gateway].faults) {
       if (!fault.permits_failover || fault.is_gray) continue;
-      recoveries_by_time.emplace(fault.interval.begin,
-                                 checker.check_failure({gateway, fault.interval}, fault.event->action, false));
+      recoveries[gateway].push_back(checker.check_failure({gateway, fault.interval}, fault.event->action, false));
     }
     for (const Interval& hang : run.gateways[gateway].hangs.get_intervals()) {
-      recoveries_by_time.emplace(hang.begin, checker.check_failure({gateway, hang}, Action::pause_gateway, false));
+      recoveries[gateway].push_back(checker.check_failure({gateway, hang}, Action::pause_gateway, false));
     }
     for (const GrayFailure& failure : run.gateways[gateway].gray_failures) {
-      recoveries_by_time.emplace(failure.interval.begin,
-                                 checker.check_failure({gateway, failure.interval}, failure.action, true));
+      recoveries[gateway].push_back(checker.check_failure({gateway, failure.interval}, failure.action, true));
     }
   }
   for (std::size_t index = 0; index < run.groups.size(); ++index) {
     for (const Fault& fault : run.groups[index].faults) {
-      if (fault.event->action == Action::pause_clients) continue;
-      recoveries_by_time.emplace(fault.interval.begin, checker.measure_endpoint_restart(index, fault));
+      if (fault.event->action != Action::pause_clients)
+        recoveries.back().push_back(checker.measure_endpoint_restart(index, fault));
     }
   }
-  std::vector<FaultRecovery> recoveries;
-  recoveries.reserve(recoveries_by_time.size());
-  for (auto& [time, recovery] : recoveries_by_time) recoveries.push_back(std::move(recovery));
   return recoveries;
 }
 

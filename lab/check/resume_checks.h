@@ -18,7 +18,7 @@ struct FaultRecovery {
 /// Judges resume_keyframe, keyframe_size and session_start for one session.
 void check_keyframes(const CheckContext& context, const SessionRecords& session, ClauseResults& results);
 
-/// Judges resume_time, and returns the recoveries in time order.
-std::vector<FaultRecovery> check_resumes(const CheckContext& context, ClauseResults& results);
+/// Judges resume_time, and returns the recoveries from each gateway's faults, and then those from the endpoints'.
+std::vector<std::vector<FaultRecovery>> check_resumes(const CheckContext& context, ClauseResults& results);
 
 }  // namespace vuora

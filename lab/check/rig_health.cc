@@ -7,8 +7,6 @@
 namespace vuora {
 namespace {
 
-/// A virtual machine wakes a thread several milliseconds late now and then. The product must tolerate that.
-constexpr Duration kNormalLateness = 20ms;
 constexpr double kMaxLeftOutPercent = 5;
 
 /// A delay acts as a fault, from which a session must recover in the time that promise 5 allows.
@@ -30,26 +28,36 @@ RigHealth::RigHealth(const RunRecords& run) : run_(run) {
   read_process_delays();
   std::vector<std::vector<AttachedSession>> group_members(run.groups.size());
   for (const SessionRecords& session : run.sessions) {
-    late_periods_.push_back(find_late_periods(session));
+    late_periods_.push_back(session.scope == SessionScope::absent ? IntervalSet() : find_late_periods(session));
+    if (!session.is_judged()) continue;
     group_members[session.plan.group_index].push_back({&session, {session.plan.start_time, session.plan.stop_time}});
   }
   const Interval whole_run{0s, run.scenario.duration};
+  std::vector<std::vector<ValidityScope>> scopes(1 + run.gateways.size());  // Those of the groups, then each gateway's.
   for (std::size_t index = 0; index < group_members.size(); ++index) {
-    add_scope("group " + run.scenario.groups[index].name, group_members[index], whole_run);
+    scopes.front().push_back(
+        measure_scope("group " + run.scenario.groups[index].name, group_members[index], whole_run));
   }
-  for (GatewayId gateway = 0; gateway < run.gateways.size(); ++gateway) {
-    const GatewayRecords& records = run.gateways[gateway];
-    add_scope(fmt::format("gateway {}", gateway), records.attached_sessions, whole_run);
-    for (const Fault& fault : records.faults) {
-      if (!fault.permits_failover || fault.is_gray) continue;
-      add_fault_scope(gateway, fault.event->action,
-                      {fault.interval.begin, fault.interval.begin + promise::kMaxResumeTime});
-    }
-    for (const GrayFailure& failure : records.gray_failures) {
-      add_fault_scope(gateway, failure.action,
-                      {failure.interval.begin, failure.interval.begin + promise::kMaxGrayResumeTime});
-    }
+  for (const GatewayId gateway : run.judged_gateways) scopes[1 + gateway] = measure_gateway_scopes(gateway);
+  for (const std::vector<ValidityScope>& list : run.shard.merge_values(std::move(scopes))) {
+    for (const ValidityScope& scope : list) add_scope(scope);
   }
+}
+
+std::vector<ValidityScope> RigHealth::measure_gateway_scopes(GatewayId gateway) const {
+  const GatewayRecords& records = run_.gateways[gateway];
+  std::vector scopes{
+      measure_scope(fmt::format("gateway {}", gateway), records.attached_sessions, {0s, run_.scenario.duration})};
+  for (const Fault& fault : records.faults) {
+    if (!fault.permits_failover || fault.is_gray) continue;
+    scopes.push_back(measure_fault_scope(gateway, fault.event->action,
+                                         {fault.interval.begin, fault.interval.begin + promise::kMaxResumeTime}));
+  }
+  for (const GrayFailure& failure : records.gray_failures) {
+    scopes.push_back(measure_fault_scope(
+        gateway, failure.action, {failure.interval.begin, failure.interval.begin + promise::kMaxGrayResumeTime}));
+  }
+  return scopes;
 }
 
 void RigHealth::read_process_delays() {
@@ -99,14 +107,20 @@ IntervalSet RigHealth::find_late_periods(const SessionRecords& session) const {
   return IntervalSet(std::move(periods));
 }
 
-void RigHealth::add_scope(std::string name, std::span<const AttachedSession> members, Interval interval) {
-  ValidityScope& scope = scopes_.emplace_back(ValidityScope{std::move(name)});
+ValidityScope RigHealth::measure_scope(std::string name, std::span<const AttachedSession> members,
+                                       Interval interval) const {
+  ValidityScope scope{std::move(name)};
   for (const AttachedSession& member : members) {
     const Interval counted = member.interval.clip_to(interval);
     if (counted.get_length() == 0s) continue;
     scope.session_seconds += to_seconds(counted.get_length());
     scope.left_out_seconds += to_seconds(get_late_periods(*member.session).compute_overlap(counted));
   }
+  return scope;
+}
+
+void RigHealth::add_scope(const ValidityScope& scope) {
+  scopes_.push_back(scope);
   if (100 * scope.left_out_seconds <= kMaxLeftOutPercent * scope.session_seconds) return;
   invalidity_reasons_.push_back(fmt::format(
       "desktops, relays or clients were over {:g} ms late for {:.1f}% of the session-seconds of {}; the limit is {:g}%",
@@ -114,14 +128,14 @@ void RigHealth::add_scope(std::string name, std::span<const AttachedSession> mem
       kMaxLeftOutPercent));
 }
 
-void RigHealth::add_fault_scope(GatewayId gateway, Action action, Interval interval) {
+ValidityScope RigHealth::measure_fault_scope(GatewayId gateway, Action action, Interval interval) const {
   std::vector<AttachedSession> affected;
   for (const AttachedSession& member : run_.gateways[gateway].attached_sessions) {
     if (member.interval.contains(interval.begin))
       affected.push_back({member.session, {0s, member.session->plan.stop_time}});
   }
-  add_scope(fmt::format("{} {} at {:.3f} s", get_enum_name(action), gateway, to_seconds(interval.begin)), affected,
-            interval);
+  return measure_scope(fmt::format("{} {} at {:.3f} s", get_enum_name(action), gateway, to_seconds(interval.begin)),
+                       affected, interval);
 }
 
 bool RigHealth::explains_failure(const SessionRecords& session, Interval interval, Duration excess) const {

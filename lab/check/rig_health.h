@@ -6,6 +6,9 @@
 
 namespace vuora {
 
+/// A virtual machine wakes a thread several milliseconds late now and then. The product must tolerate that.
+inline constexpr Duration kNormalLateness = 20ms;
+
 /// The sessions of one gateway, group or fault, and for how much of their time the test rig was late.
 struct ValidityScope {
   std::string name;
@@ -62,8 +65,11 @@ class RigHealth {
   [[nodiscard]] bool was_late(ThreadId thread, Interval interval) const;
   void read_process_delays();
   [[nodiscard]] IntervalSet find_late_periods(const SessionRecords& session) const;
-  void add_scope(std::string name, std::span<const AttachedSession> members, Interval interval);
-  void add_fault_scope(GatewayId gateway, Action action, Interval interval);
+  [[nodiscard]] ValidityScope measure_scope(std::string name, std::span<const AttachedSession> members,
+                                            Interval interval) const;
+  [[nodiscard]] ValidityScope measure_fault_scope(GatewayId gateway, Action action, Interval interval) const;
+  [[nodiscard]] std::vector<ValidityScope> measure_gateway_scopes(GatewayId gateway) const;
+  void add_scope(const ValidityScope& scope);
 
   const RunRecords& run_;
   std::size_t relay_shard_count_ = 1;

@@ -1,5 +1,6 @@
 #include "lab/check/run_records.h"
 
+#include "lab/check/gateway_digest.h"
 #include "lab/check/gateway_health.h"
 #include "lab/check/parallel.h"
 #include "lab/check/promise_limits.h"
@@ -273,40 +274,46 @@ bool GatewayRecords::may_lack_send_row(Duration capture_time) const {
   return has_fault(faults, {Action::kill_gateway}, held);
 }
 
-RunRecords::RunRecords(const fs::path& run_directory)
-    : status(read_run_status(run_directory)),
+RunRecords::RunRecords(const fs::path& run_directory, Shard run_shard)
+    : shard(std::move(run_shard)),
+      status(read_run_status(run_directory)),
       scenario(load_run_scenario(run_directory)),
-      gateways(scenario.cluster.gateway_count),
-      processes(read_valid_table<ProcessRow>(run_directory, scenario)),
-      process_failures(read_valid_table<ProcessFailureRow>(run_directory, scenario)),
-      rig_delays(read_valid_table<RigDelayRow>(run_directory, scenario)),
-      host_loads(read_valid_table<HostLoadRow>(run_directory, scenario)),
-      host_times(read_valid_table<HostTimeRow>(run_directory, scenario)),
-      host_settings(read_valid_table<HostSettingsRow>(run_directory, scenario)) {
-  for (const SessionPlan& plan : scenario.sessions) sessions.push_back({.plan = plan});
+      gateways(scenario.cluster.gateway_count) {
+  status.is_finished |= !shard.is_whole_run();  // The results of its shards complete a run.
+  const fs::path& directory = shard.is_whole_run() ? run_directory : shard.table_directory;
+  processes = read_valid_table<ProcessRow>(directory, scenario);
+  process_failures = read_valid_table<ProcessFailureRow>(directory, scenario);
+  rig_delays = read_valid_table<RigDelayRow>(directory, scenario);
+  host_loads = read_valid_table<HostLoadRow>(directory, scenario);
+  host_times = read_valid_table<HostTimeRow>(directory, scenario);
+  host_settings = read_valid_table<HostSettingsRow>(directory, scenario);
+  for (const SessionPlan& plan : scenario.sessions) {
+    sessions.push_back({plan, shard.is_whole_run() ? SessionScope::judged : shard.session_scopes.at(plan.session_id)});
+  }
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     groups.push_back(create_group_records(scenario, index));
   }
   for (const SessionRecords& session : sessions) {
     if (session.plan.link_index < links.size()) continue;
     LinkRecords& link = links.emplace_back();
+    if (session.scope == SessionScope::absent) continue;
     for (const SessionRecords& member : find_link_sessions(session)) link.start_times.push_back(member.plan.start_time);
     link.degradations = get_group(session).link.find_degradations(link.start_times);
     link.picture_outages = get_group(session).link.find_picture_outages(link.start_times);
   }
   run_in_parallel({
-      [&] { load_session_rows(*this, run_directory, &SessionRecords::captured, &CapturedRow::frame_index); },
-      [&] { load_session_rows(*this, run_directory, &SessionRecords::sends); },
-      [&] { load_session_rows(*this, run_directory, &SessionRecords::channels); },
-      [&] { load_session_rows(*this, run_directory, &SessionRecords::outcomes); },
-      [&] { load_session_rows(*this, run_directory, &SessionRecords::wire, &WireRow::time); },
-      [&] { load_session_rows(*this, run_directory, &SessionRecords::drops, &RelayDropRow::time); },
-      [&] { load_session_rows(*this, run_directory, &SessionRecords::messages); },
-      [&] { load_session_rows(*this, run_directory, &SessionRecords::ledger); },
-      [&] { load_gateway_rows(*this, run_directory); },
+      [&] { load_session_rows(*this, directory, &SessionRecords::captured, &CapturedRow::frame_index); },
+      [&] { load_session_rows(*this, directory, &SessionRecords::sends); },
+      [&] { load_session_rows(*this, directory, &SessionRecords::channels); },
+      [&] { load_session_rows(*this, directory, &SessionRecords::outcomes); },
+      [&] { load_session_rows(*this, directory, &SessionRecords::wire, &WireRow::time); },
+      [&] { load_session_rows(*this, directory, &SessionRecords::drops, &RelayDropRow::time); },
+      [&] { load_session_rows(*this, directory, &SessionRecords::messages); },
+      [&] { load_session_rows(*this, directory, &SessionRecords::ledger); },
+      [&] { load_gateway_rows(*this, directory); },
   });
-  load_placement(*this, run_directory);
-  std::vector<EventRow> events = read_valid_table<EventRow>(run_directory, scenario);
+  load_placement(*this, directory);
+  std::vector<EventRow> events = read_valid_table<EventRow>(directory, scenario);
   // A start that waited for a draining gateway's exit follows the kill that caused that exit.
   std::ranges::sort(events, {}, [this](const EventRow& row) {
     const Event& event = scenario.events[row.event_index];
@@ -317,6 +324,7 @@ RunRecords::RunRecords(const fs::path& run_directory)
   for (GatewayId gateway = 0; gateway < gateways.size(); ++gateway) {
     compute_search_bounds(gateways[gateway].faults);
     derive_gateway_health(*this, gateway);
+    if (shard.has_gateway(gateway)) judged_gateways.push_back(gateway);
   }
   run_for_each_index(sessions.size(), [&](std::size_t index) {
     const std::size_t group_index = sessions[index].plan.group_index;
@@ -329,6 +337,22 @@ RunRecords::RunRecords(const fs::path& run_directory)
           {&session, attachment.interval.clip_to({0s, session.plan.stop_time})});
     }
   }
+  exchange_gateway_digests(*this);
+}
+
+AttachedLoad RunRecords::compute_load(GatewayId gateway, Duration time) const {
+  if (const auto& samples = gateways[gateway].load_samples; !samples.empty()) {
+    return std::prev(std::ranges::upper_bound(samples.begin() + 1, samples.end(), time, {},
+                                              &std::pair<Duration, AttachedLoad>::first))
+        ->second;
+  }
+  AttachedLoad load;
+  for (const AttachedSession& member : gateways[gateway].attached_sessions) {
+    if (!member.interval.contains(time)) continue;
+    ++load.session_count;
+    load.total_weight += static_cast<std::int32_t>(scenario.groups[member.session->plan.group_index].weight);
+  }
+  return load;
 }
 
 std::span<const SessionRecords> RunRecords::find_link_sessions(const SessionRecords& session) const {

@@ -4,6 +4,7 @@
 
 #include "lab/check/link_history.h"
 #include "lab/check/promise_limits.h"
+#include "lab/check/shard.h"
 #include "lab/records/placement_rows.h"
 #include "lab/records/rows.h"
 #include "lab/records/run_directory.h"
@@ -37,6 +38,7 @@ struct Attachment {
 
 struct SessionRecords {
   SessionPlan plan;
+  SessionScope scope = SessionScope::judged;
   std::uint32_t host_index = 0;
   std::uint32_t process_index = 0;    // Of both its desktop and its client process.
   std::vector<CapturedRow> captured;  // By frame index.
@@ -50,6 +52,7 @@ struct SessionRecords {
   std::vector<Attachment> attachments;
   std::set<GatewayId> wire_gateways;  // Those in `wire`.
 
+  [[nodiscard]] bool is_judged() const { return scope == SessionScope::judged; }
   /// Returns null if the frame was never captured.
   [[nodiscard]] const CapturedRow* find_frame(std::int64_t frame_index) const;
   [[nodiscard]] std::span<const SendRow> find_sends(std::int64_t frame_index) const;
@@ -87,6 +90,12 @@ struct AttachedSession {
   Interval interval;  // Until the session's next attachment, or its stop.
 };
 
+/// The sessions whose frames go to one gateway.
+struct AttachedLoad {
+  std::int32_t session_count = 0;
+  std::int32_t total_weight = 0;
+};
+
 struct GatewayRecords {
   std::uint32_t host_index = 0;
   std::vector<WireSample> wire;   // By time.
@@ -97,7 +106,8 @@ struct GatewayRecords {
   IntervalSet interruptions;  // Its stalls and cuts.
   std::vector<UplinkPhase> uplink_phases;
   std::vector<GrayFailure> gray_failures;
-  std::vector<AttachedSession> attached_sessions;
+  std::vector<AttachedSession> attached_sessions;               // Complete only if this shard judges the gateway.
+  std::vector<std::pair<Duration, AttachedLoad>> load_samples;  // Only if another does.
 
   [[nodiscard]] const UplinkPhase& find_uplink_phase(Duration time) const;
   /// Returns how much of a gray failure the gateway had in `window`, which is 1 at promise 5's thresholds. Stalls of up
@@ -132,7 +142,7 @@ struct LinkRecords {
 /// Everything that a run recorded, indexed for the checks. Its members point into `scenario`, so it cannot move.
 struct RunRecords {
   /// Throws InputError if `run_directory` holds no run, or a damaged one.
-  explicit RunRecords(const std::filesystem::path& run_directory);
+  explicit RunRecords(const std::filesystem::path& run_directory, Shard run_shard = {});
   RunRecords(const RunRecords&) = delete;
   RunRecords& operator=(const RunRecords&) = delete;
 
@@ -149,15 +159,18 @@ struct RunRecords {
   [[nodiscard]] WireRate get_pacing_rate() const;
   /// Returns the pacing rate, or the capacity of the real uplink of `gateway` at `time` if that is lower.
   [[nodiscard]] WireRate get_usable_rate(GatewayId gateway, Duration time) const;
+  [[nodiscard]] AttachedLoad compute_load(GatewayId gateway, Duration time) const;
   /// Returns the run after its warm-up.
   [[nodiscard]] Interval get_measured_interval() const { return {scenario.warmup, scenario.duration}; }
   /// Returns text such as `session 7 (agents)`.
   [[nodiscard]] std::string describe_session(const SessionRecords& session) const;
 
+  Shard shard;
   RunStatus status;
   Scenario scenario;
   std::vector<SessionRecords> sessions;
   std::vector<GatewayRecords> gateways;
+  std::vector<GatewayId> judged_gateways;
   std::vector<GroupRecords> groups;
   std::vector<LinkRecords> links;
   std::vector<ProcessRow> processes;

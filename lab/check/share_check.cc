@@ -50,7 +50,7 @@ class ShareChecker {
       update_backlogs(step);
       end_step_ = step + 1;
       window_ = {(end_step_ * kFluidStep) - promise::kShareWindow, end_step_ * kFluidStep};
-      for (GatewayId gateway = 0; gateway < run_.gateways.size(); ++gateway) check_gateway(gateway);
+      for (const GatewayId gateway : run_.judged_gateways) check_gateway(gateway);
       for (const auto& flow_indexes : model_.get_flows_by_shared_link()) check_shared_link(flow_indexes);
     }
     return statistics_;

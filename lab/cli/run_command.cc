@@ -23,6 +23,9 @@ CommandAction define_run_options(CLI::App& command) {
                            ->needs(key_file);
   add_integer_option<std::uint32_t>(command, "--host-index", options->host_index, "This host's index in --hosts")
       ->needs(hosts);
+  add_enum_option<CheckMode>(command, "--check", options->check_mode,
+                             "Where the records are checked; by default, chosen by their size")
+      ->needs(hosts);
   add_integer_option<std::uint16_t>(command, "--port", options->coordination_port, "TCP port of the first host")
       ->default_str(std::to_string(options->coordination_port))
       ->needs(hosts);

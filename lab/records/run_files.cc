@@ -24,7 +24,8 @@ constexpr std::array kRunPathPatterns{
     "tables/+([a-z_])?(/+([!/]).@(rows|ring))",
     "nodes/@(cluster.key|plan.bin|start_time_ns|pgpass|archive?(-+([0-9])).sqlite?(-wal|-shm|-journal))",
     "nodes/@(gateway|desktop|client|relay)-+([0-9])?(.toml|.ready|.done|/*)",
-    "nodes/@(endpoints|etcd|postgres)?(/*)",
+    "tables/analysis.cbor",
+    "nodes/@(endpoints|etcd|postgres|shard)?(/*)",
     "logs/@(@(gateway|desktop|client|relay|etcd)-+([0-9]).log|postgres.log|clocks.csv)",
     "video/+([0-9]).h264"};
 

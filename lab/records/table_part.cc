@@ -38,6 +38,10 @@ struct PartHeader {
 
 PartHeader create_header(std::size_t row_size) { return {.row_size = static_cast<std::uint32_t>(row_size)}; }
 
+fs::path get_part_path(const fs::path& run_directory, std::string_view table_name, std::string_view part_name) {
+  return run_directory / kTablesDirectoryName / table_name / fmt::format("{}.rows", part_name);
+}
+
 fs::path get_ring_path(fs::path part_path) { return part_path.replace_extension(".ring"); }
 
 std::size_t get_part_offset(std::uint64_t row_index, std::size_t row_size) {
@@ -132,8 +136,7 @@ class PartReader {
 }  // namespace
 
 PartWriter::PartWriter(const fs::path& run_directory, TableLayout layout, std::string_view part_name)
-    : row_size_(layout.row_size),
-      part_path_(run_directory / kTablesDirectoryName / layout.name / fmt::format("{}.rows", part_name)) {
+    : row_size_(layout.row_size), part_path_(get_part_path(run_directory, layout.name, part_name)) {
   fs::create_directories(part_path_.parent_path());
   part_file_ = open_table_file(part_path_, O_WRONLY | O_CREAT);
   const PartHeader header = create_header(row_size_);
@@ -245,10 +248,31 @@ std::vector<std::string> list_parts(const fs::path& run_directory, std::string_v
   return names;
 }
 
+std::size_t read_row_size(const fs::path& run_directory, std::string_view table_name, std::string_view part_name) {
+  PartHeader header;
+  check_system_call(::read(open_table_file(get_part_path(run_directory, table_name, part_name), O_RDONLY).get(),
+                           &header, sizeof(header)),
+                    "read a table of the run");
+  return header.row_size;
+}
+
+void append_part_rows(const fs::path& run_directory, TableLayout layout, std::string_view part_name, ByteView rows) {
+  for (const std::string_view name : {layout.name, part_name}) {
+    if (name.find_first_of("/.") != std::string_view::npos)
+      throw InputError(fmt::format("a table or a part must have a plain name, got {}", name));
+  }
+  const fs::path path = get_part_path(run_directory, layout.name, part_name);
+  fs::create_directories(path.parent_path());
+  const FileDescriptor file = open_table_file(path, O_WRONLY | O_CREAT);
+  const PartHeader header = create_header(layout.row_size);
+  if (get_file_size(file) == 0) write_bytes(file, {reinterpret_cast<const std::uint8_t*>(&header), sizeof(header)}, 0);
+  write_bytes(file, rows, get_file_size(file));
+}
+
 void read_parts(const fs::path& run_directory, TableLayout layout, std::optional<std::string_view> part_name,
                 const std::function<void(ByteView)>& handle_rows) {
   const auto read_part = [&](std::string_view name) {
-    const fs::path path = run_directory / kTablesDirectoryName / layout.name / fmt::format("{}.rows", name);
+    const fs::path path = get_part_path(run_directory, layout.name, name);
     if (fs::exists(path)) PartReader(path, layout.row_size).read_rows(handle_rows);
   };
   if (part_name) {

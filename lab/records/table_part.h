@@ -64,6 +64,14 @@ class PartWriter {
 [[nodiscard]] std::vector<std::string> list_parts(const std::filesystem::path& run_directory,
                                                   std::string_view table_name);
 
+/// Returns the row size that a part declares, or 0 if it is still empty.
+[[nodiscard]] std::size_t read_row_size(const std::filesystem::path& run_directory, std::string_view table_name,
+                                        std::string_view part_name);
+
+/// Appends whole rows to a part that has no PartWriter. Throws InputError if a name is not a plain file name.
+void append_part_rows(const std::filesystem::path& run_directory, TableLayout layout, std::string_view part_name,
+                      ByteView rows);
+
 /// Passes every row of a table, or of the part named `part_name`, to `handle_rows`, in batches that are aligned for any
 /// row type. Writers may be running. Throws InputError for a damaged part, or one of another format version.
 void read_parts(const std::filesystem::path& run_directory, TableLayout layout,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
+#include "lab/check/stored_analysis.h"
 #include "lab/report/markup.h"
 #include "lab/report/plots.h"
 #include "platform/text/text_file.h"
@@ -44,15 +45,15 @@ td { border-top: 1px solid #e2e8f0; }
 </style>
 )";
 
-std::string render_header(const RunRecords& run) {
+std::string render_header(const RunStatus& status, const Scenario& scenario) {
   return fmt::format(
       "<title>Vuora report: {0}</title>\n<h1>{0}</h1>\n"
       "<p>{1} run of {2:g} s, seed {3}. Sessions: {4}. Gateways: {5}, each with a {6:g} Mbps uplink and the {7} "
       "scheduler. The measurements leave out the first {8:g} s; the promises do not.</p>\n",
-      escape_markup(run.status.scenario_name), run.status.kind == RunKind::real ? "Real" : "Simulated",
-      to_seconds(run.scenario.duration), run.scenario.seed, run.sessions.size(), run.gateways.size(),
-      run.get_uplink_rate().to_mbps(), get_enum_name(run.scenario.cluster.scheduler.kind),
-      to_seconds(run.scenario.warmup));
+      escape_markup(status.scenario_name), status.kind == RunKind::real ? "Real" : "Simulated",
+      to_seconds(scenario.duration), scenario.seed, scenario.sessions.size(), scenario.cluster.gateway_count,
+      scenario.cluster.scheduler.uplink_rate.to_mbps(), get_enum_name(scenario.cluster.scheduler.kind),
+      to_seconds(scenario.warmup));
 }
 
 std::string render_verdicts(const RunAnalysis& analysis) {
@@ -86,17 +87,24 @@ std::string render_table(const ResultTable& table) {
     }
     return markup + "</tr>\n";
   };
-  std::string markup = fmt::format("<div class='card'><h3>{}</h3>\n<table id='{}'>\n", table.title, table.name);
+  std::string markup =
+      fmt::format("<div class='card'><h3>{}</h3>\n<table id='{}'>\n", escape_markup(table.title), table.name);
   markup += render_row("th", table.column_names);
   for (const std::vector<Cell>& row : table.rows) markup += render_row("td", row);
   return markup + "</table></div>\n";
 }
 
-std::string render_page(const RunRecords& run, const RunAnalysis& analysis) {
-  std::string markup = std::string(kHead) + render_header(run) + render_verdicts(analysis) + render_figures(analysis);
-  markup += "<h2>Plots</h2>\n<div class='grid plots'>\n";
+std::string render_plots(const RunRecords& run, const RunAnalysis& analysis) {
+  std::string markup = "<h2>Plots</h2>\n<div class='grid plots'>\n";
   for (const PlotKind kind : kEnumValues<PlotKind>) markup += render_plot(kind, run, analysis).value_or("");
-  markup += "</div>\n<h2>Tables</h2>\n<div class='grid tables'>\n";
+  return markup + "</div>\n";
+}
+
+std::string render_page(const RunStatus& status, const Scenario& scenario, const RunAnalysis& analysis,
+                        const std::string& plots) {
+  std::string markup = std::string(kHead) + render_header(status, scenario) + render_verdicts(analysis) +
+                       render_figures(analysis) + plots;
+  markup += "<h2>Tables</h2>\n<div class='grid tables'>\n";
   for (const ResultTable& table : analysis.tables) markup += render_table(table);
   return markup + "</div>\n</html>\n";
 }
@@ -104,13 +112,22 @@ std::string render_page(const RunRecords& run, const RunAnalysis& analysis) {
 }  // namespace
 
 std::filesystem::path write_report(const ReportRequest& request) {
+  std::filesystem::path path =
+      request.output_path.empty() ? request.run_directory / kReportFileName : request.output_path;
+  if (has_stored_analysis(request.run_directory)) {
+    if (request.plot) throw InputError("--plot needs all records, but this run's check was divided among its hosts");
+    const RunStatus status = read_run_status(request.run_directory);
+    write_text_file(path, render_page(status, load_run_scenario(request.run_directory),
+                                      load_stored_analysis(request.run_directory), ""));
+    return path;
+  }
   const RunRecords run(request.run_directory);
   const RunAnalysis analysis = analyze_run(run);
   const std::optional<std::string> markup =
-      request.plot ? render_plot(*request.plot, run, analysis) : render_page(run, analysis);
+      request.plot ? render_plot(*request.plot, run, analysis)
+                   : render_page(run.status, run.scenario, analysis, render_plots(run, analysis));
   if (!markup) throw InputError("the run has no data for the requested plot: no fault hit a session");
-  std::filesystem::path path =
-      request.output_path.empty() ? request.run_directory / kReportFileName : request.output_path;
+
   write_text_file(path, *markup);
   // The page states the verdict, but a plot has none.
   if (request.plot && !run.status.is_finished) {

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <future>
 
+#include "lab/check/shard_plan.h"
 #include "lab/records/run_directory.h"
 #include "lab/records/table_part.h"
 
@@ -28,10 +29,11 @@ void send_file(HostChannel& channel, const fs::path& run_directory, const fs::pa
   channel.send_message(ByteView{});
 }
 
-void send_files(HostChannel& channel, const fs::path& run_directory) {
+void send_files(HostChannel& channel, const fs::path& run_directory, CheckMode mode) {
   for (const std::string_view name : kGatheredDirectoryNames) {
     if (!fs::exists(run_directory / name)) continue;
     for (const fs::directory_entry& entry : fs::recursive_directory_iterator(run_directory / name)) {
+      if (mode == CheckMode::divided && is_divided_table(entry.path().parent_path().filename().native())) continue;
       if (entry.is_regular_file()) send_file(channel, run_directory, entry.path());
     }
   }
@@ -59,11 +61,12 @@ void receive_files(HostChannel& channel, const fs::path& run_directory) {
 
 }  // namespace
 
-void gather_run_files(HostGroup& hosts, const fs::path& run_directory) {
-  const auto transfer_files = hosts.is_first_host() ? receive_files : send_files;
+void gather_run_files(HostGroup& hosts, const fs::path& run_directory, CheckMode mode) {
   std::vector<std::future<void>> transfers;
   for (HostChannel& channel : hosts.get_channels()) {
-    transfers.push_back(std::async(std::launch::async, transfer_files, std::ref(channel), run_directory));
+    transfers.push_back(std::async(std::launch::async, [&] {
+      hosts.is_first_host() ? receive_files(channel, run_directory) : send_files(channel, run_directory, mode);
+    }));
   }
   for (std::future<void>& transfer : transfers) transfer.get();
   hosts.wait_for_hosts();

@@ -7,6 +7,7 @@
 #include "core/base/error.h"
 #include "gateway/admin/admin_client.h"
 #include "lab/check/check.h"
+#include "lab/check/shard.h"
 #include "lab/direct/arrival_log.h"
 #include "lab/direct/wire_tap.h"
 #include "lab/process/memory_reserve.h"
@@ -14,6 +15,7 @@
 #include "lab/records/run_directory.h"
 #include "lab/records/start_time.h"
 #include "lab/runner/cleanup_process.h"
+#include "lab/runner/divided_check.h"
 #include "lab/runner/fault_injector.h"
 #include "lab/runner/file_transfer.h"
 #include "lab/runner/gateway_files.h"
@@ -79,6 +81,7 @@ class Run {
       : options_(options),
         scenario_(scenario),
         cores_(cores),
+        key_(key),
         directory_(fs::canonical(options.output_directory)),
         cleanup_(std::in_place, list_data_directories(directory_, scenario.cluster.gateway_count)),
         hosts_(options.host_index, get_host_count(), get_coordination_address(options), key),
@@ -243,7 +246,7 @@ class Run {
 
   /// The order lets every ledger record close, and lets the rig count every datagram.
   void stop_nodes() {
-    fmt::print(stderr, "Stopping the nodes and reading the ledger\n");
+    fmt::print(stderr, "Stopping the nodes\n");
     for (const ProcessRole role : {ProcessRole::desktop, ProcessRole::client}) {
       wait_for_nodes(role, [this](NodeId id) { return fs::exists(get_node_path(directory_, id, kDoneFileExtension)); });
     }
@@ -283,18 +286,23 @@ class Run {
   void collect_results(HostClockOffset start_offset) {
     const std::vector<HostClockOffset> start_offsets = hosts_.exchange_values(start_offset);
     const std::vector<HostClockOffset> end_offsets = hosts_.exchange_values(hosts_.measure_clock_offset());
+    fmt::print(stderr, "Reading the ledger and the records\n");
     write_ledger_table(hosts_, directory_, scenario_.cluster.gateway_count,
                        is_service_host() ? service_addresses_.archive : "");
     services_.clear();
-    gather_run_files(hosts_, directory_);
+    const CheckMode mode = choose_check_mode(hosts_, options_, scenario_, directory_);
+    if (mode == CheckMode::divided)
+      run_divided_check(hosts_, options_, scenario_, directory_, key_, ports_, plan_.run.is_tapped);
+    gather_run_files(hosts_, directory_, mode);
     if (!hosts_.is_first_host()) return;
     if (get_host_count() > 1) report_clock_error(directory_, start_offsets, end_offsets);
-    if (plan_.run.is_tapped) record_host_network_losses(directory_);
+    if (plan_.run.is_tapped && mode == CheckMode::gathered) record_host_network_losses(directory_);
   }
 
   const RunOptions& options_;
   const Scenario& scenario_;
   const CoreAllocation& cores_;
+  const ClusterKey& key_;
   fs::path directory_;
   std::optional<CleanupProcess> cleanup_;
   HostGroup hosts_;
@@ -311,7 +319,10 @@ void validate_hosts(const RunOptions& options) {
     throw InputError(fmt::format("--host-index must be under the number of --hosts, {}, got {}", options.hosts.size(),
                                  options.host_index));
   }
-  std::ignore = choose_network_mode(load_scenario(options.scenario_path), options);
+  const Scenario scenario = load_scenario(options.scenario_path);
+  std::ignore = choose_network_mode(scenario, options);
+  if (options.check_mode == CheckMode::divided && !can_divide_check(scenario))
+    throw InputError("--check divided needs a scenario without sessions_per_link and cross_traffic_flows");
 }
 
 }  // namespace

@@ -12,6 +12,9 @@ namespace vuora {
 /// Where the network model runs: in a relay process, or in the desktops' and clients' own processes.
 VUORA_ENUM(NetworkMode, relay, direct);
 
+/// Whether the first host gathers and checks all records, or each host with a gateway checks a part.
+VUORA_ENUM(CheckMode, gathered, divided);
+
 struct RunOptions {
   std::filesystem::path scenario_path;
   std::filesystem::path output_directory;
@@ -25,6 +28,7 @@ struct RunOptions {
   /// Host names or IPv4 addresses, if the run is spread over several. Each runs the same command with its own index.
   std::vector<std::string> hosts;
   std::uint32_t host_index = 0;
+  std::optional<CheckMode> check_mode;       // The first host's applies. By default, that of choose_check_mode.
   std::uint16_t coordination_port = 10'000;  // On the first host.
   std::filesystem::path key_file;            // The same on every host.
 };

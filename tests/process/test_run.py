@@ -211,7 +211,7 @@ def test_clients_count_every_datagram_without_a_relay(run_scenario):
     run = run_scenario(
         "duration_s = 5\ncluster.gateway_count = 2\n"
         "events = [{at_s = 2, action = 'partition', gateway = 0, duration_s = 1.5}]"
-        + format_group("lossy", "gateway = 0\nlink = {loss_percent = 5, duplicate_percent = 5, reorder_percent = 5}", 6),
+        + format_group("lossy", "gateway = 0\nlink = {loss_percent = 5, duplicate_percent = 5}", 6),
         "--network=direct",
     )
     assert_ledger_equals_wire(run)

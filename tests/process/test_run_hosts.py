@@ -1,6 +1,7 @@
 """`vuora run --hosts`. Each host is a process on this machine, on loopback or in a network namespace of its own."""
 
 import contextlib
+import json
 import os
 import signal
 import socket
@@ -99,3 +100,25 @@ def test_failed_process_leaves_the_other_records_and_an_invalid_run(start_scenar
     assert "client 0 on host 1 failed" in first.output
     assert [part.wait_for_exit() for part in others] == [0, 0]
     assert find_last_gateways(first, after_s=3) == {1: 0, 3: 0}
+
+
+def test_divided_check_judges_every_session_and_keeps_its_results(start_scenario, tmp_path):
+    text = "duration_s = 5\ncluster.gateway_count = 2\nevents = [{at_s = 2, action = 'kill_gateway', gateway = 1}]"
+    text += format_group("a", "gateway = 1", 3) + format_group("b", "gateway = 0", 3)
+    options = [*create_host_options(tmp_path, 4), "--check=divided"]
+    first, *others = [start_scenario(text, *options, f"--host-index={index}") for index in range(4)]
+
+    summary = first.wait_for_results().summary
+    assert [part.wait_for_exit() for part in others] == [0, 0, 0]
+    exports = [run_vuora("export", part.output_directory, "captured", check=False) for part in (first, *others)]
+    assert [export.returncode for export in exports] == [3] * 4
+    assert "each host's output directory has only its own rows" in exports[0].stderr
+    clauses = {row["clause"]: row for row in summary["clauses"]}
+    assert clauses["one_outcome"]["judged"] == sum(len(export.stdout.splitlines()) - 1 for export in exports)
+    assert clauses["ledger_sent"]["judged"] >= 6
+    assert clauses["ledger_sent"]["violations"] == 0
+
+    (first.output_directory / "summary.json").unlink()
+    assert run_vuora("check", first.output_directory, check=False).returncode == first.process.returncode
+    assert json.loads((first.output_directory / "summary.json").read_text()) == summary
+    run_vuora("report", first.output_directory)

@@ -92,6 +92,23 @@ TEST_F(CheckTest, ReportsFreezeDuringLateRigInItsFirstFigures) {
   EXPECT_TRUE(figures["smooth_without_late_rig_percent"].is_null());
 }
 
+TEST_F(CheckTest, DividesFrameDelayIntoPhasesAndNamesLongestFreeze) {
+  run_.make_frames_late({2s, 2500ms});
+  run_.add_row(
+      HostTimeRow{.start_time = 2s, .end_time = 3s, .user_s = 1, .kernel_s = 0.5, .steal_s = 2, .idle_s = 0.5});
+  const nlohmann::json summary = read_summary();
+  std::vector<double> medians;
+  for (const nlohmann::json& row : summary["phases"]) {
+    if (row["of"] == "light frame" && row["phase"] != "limit") medians.push_back(row["p50_ms"]);
+  }
+  EXPECT_THAT(medians, testing::ElementsAre(0, 0, 16, 0, 16));
+  const nlohmann::json& freeze = summary["longest_waits"].back();
+  EXPECT_EQ(freeze["length_ms"], 520);
+  EXPECT_THAT(freeze["evidence"].get<std::string>(), HasSubstr("host 0 lost 50%"));
+  EXPECT_EQ(summary["hosts"][0]["computing_percent"], 25);
+  EXPECT_EQ(summary["hosts"][0]["stolen_percent"], 50);
+}
+
 TEST_F(CheckTest, AttributesFailureOnlyToRelayThreadOfItsSession) {
   run_.get_rows<OutcomeRow>().back().time = 6260ms;
   run_.add_row(RigDelayRow{.time = 6260ms, .lateness = 1s, .shard_index = 1, .shard_count = 2});

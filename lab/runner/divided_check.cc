@@ -1,0 +1,135 @@
+#include "lab/runner/divided_check.h"
+
+#include <fmt/core.h>
+
+#include <boost/scope_exit.hpp>
+#include <future>
+#include <numeric>
+
+#include "lab/check/parallel.h"
+#include "lab/check/shard_plan.h"
+#include "lab/check/stored_analysis.h"
+#include "lab/direct/arrival_log.h"
+#include "lab/runner/address_plan.h"
+#include "lab/runner/host_connection.h"
+#include "platform/io/address.h"
+
+namespace vuora {
+namespace {
+
+/// One host receives this much in 5 s at 1 Gbps, and checks it in as long.
+constexpr std::uint64_t kMaxGatheredSize = 600'000'000;
+
+/// Rows of one part. One with no rows ends a host's records.
+struct RowBatch {
+  std::string table_name;
+  std::string part_name;
+  std::size_t row_size = 0;
+  ByteView rows;
+};
+
+/// One connection from every host to every shard, each used in that direction only.
+class ShardMesh {
+ public:
+  ShardMesh(HostGroup& hosts, const RunOptions& options, std::size_t shard_count, const ClusterKey& key,
+            PortAllocator& ports)
+      : host_index_(options.host_index) {
+    const SocketAddress address = get_shared_bind_address(options, ports.allocate_address().port);
+    std::future<std::vector<TlsConnection>> accepted;
+    if (host_index_ < shard_count)
+      accepted = std::async(std::launch::async, [&] { return accept_hosts(address, key, 0, options.hosts.size()); });
+    const std::vector<std::uint16_t> shard_ports = hosts.exchange_values(address.port);
+    std::vector<TlsConnection> connections(shard_count);
+    for (std::size_t count = 0; count < shard_count; ++count) {
+      const std::size_t index = (host_index_ + count) % shard_count;  // So that the hosts do not all dial the same one.
+      connections[index] = connect_host(resolve_address(fmt::format("{}:{}", options.hosts[index], shard_ports[index])),
+                                        key, host_index_);
+    }
+    for (TlsConnection& connection : connections) outputs_.emplace_back(std::move(connection), outputs_.size());
+    if (!accepted.valid()) return;
+    for (TlsConnection& connection : accepted.get()) inputs_.emplace_back(std::move(connection), inputs_.size());
+  }
+
+  void transfer_tables(const ShardPlan& plan, const std::filesystem::path& run_directory,
+                       const std::filesystem::path& shard_directory) {
+    std::vector<std::function<void()>> tasks{[&] {
+      plan.route_tables(
+          run_directory, [&](std::size_t index, TableLayout layout, const std::string& part_name, ByteView rows) {
+            outputs_[index].send_message(RowBatch{std::string(layout.name), part_name, layout.row_size, rows});
+          });
+      for (HostChannel& output : outputs_) output.send_message(RowBatch{});
+    }};
+    for (HostChannel& input : inputs_) {
+      tasks.emplace_back([&] {
+        for (auto batch = input.receive_message<RowBatch>(); !batch.rows.empty();
+             batch = input.receive_message<RowBatch>()) {
+          append_part_rows(shard_directory, {batch.table_name, batch.row_size}, batch.part_name, batch.rows);
+        }
+      });
+    }
+    run_in_parallel(tasks);
+  }
+
+  /// See Shard::Exchange.
+  std::vector<ByteVector> exchange_bytes(const ByteVector& bytes, Recipients recipients) {
+    const std::size_t recipient_count = recipients == Recipients::all_shards ? outputs_.size() : 1;
+    std::vector<ByteVector> parts(host_index_ < recipient_count ? outputs_.size() : 0);
+    std::vector<std::function<void()>> tasks{[&] {
+      for (std::size_t count = 0; count < recipient_count; ++count)
+        outputs_[(host_index_ + count) % recipient_count].send_message(bytes);
+    }};
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      tasks.emplace_back([&, index] { parts[index] = inputs_[index].receive_message<ByteVector>(); });
+    }
+    run_in_parallel(tasks);
+    return parts;
+  }
+
+ private:
+  std::size_t host_index_;
+  std::deque<HostChannel> outputs_;  // By shard.
+  std::deque<HostChannel> inputs_;   // By host. Empty unless this host is a shard.
+};
+
+}  // namespace
+
+CheckMode choose_check_mode(HostGroup& hosts, const RunOptions& options, const Scenario& scenario,
+                            const std::filesystem::path& run_directory) {
+  if (options.hosts.size() < 2 || !can_divide_check(scenario)) return CheckMode::gathered;
+  std::uint64_t size = 0;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(run_directory / kTablesDirectoryName)) {
+    if (entry.path().extension() == ".rows") size += entry.file_size();
+  }
+  const std::vector<std::uint64_t> sizes = hosts.gather_values(size);
+  const bool is_large = std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0}) > kMaxGatheredSize;
+  return hosts.broadcast_value(options.check_mode.value_or(is_large ? CheckMode::divided : CheckMode::gathered));
+}
+
+void run_divided_check(HostGroup& hosts, const RunOptions& options, const Scenario& scenario,
+                       const std::filesystem::path& run_directory, const ClusterKey& key, PortAllocator& ports,
+                       bool is_tapped) {
+  const std::size_t shard_count = std::min<std::size_t>(options.hosts.size(), scenario.cluster.gateway_count);
+  std::vector<SendCount> counts;
+  for (const std::vector<SendCount>& host_counts : hosts.exchange_values(count_sends(run_directory, scenario))) {
+    counts.insert(counts.end(), host_counts.begin(), host_counts.end());
+  }
+  const ShardPlan plan(scenario, shard_count, counts);
+  const std::filesystem::path shard_directory = run_directory / kNodesDirectoryName / "shard";
+  BOOST_SCOPE_EXIT_ALL(&) {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(shard_directory, ignored_error);
+  };
+  ShardMesh mesh(hosts, options, shard_count, key, ports);
+  mesh.transfer_tables(plan, run_directory, shard_directory);
+  if (options.host_index < shard_count) {
+    fmt::print(stderr, "Checking this host's gateways and their sessions\n");
+    if (is_tapped) record_host_network_losses(shard_directory);
+    const RunAnalysis analysis = analyze_run(RunRecords(
+        run_directory, {options.host_index, shard_count, shard_directory, plan.list_session_scopes(options.host_index),
+                        std::bind_front(&ShardMesh::exchange_bytes, &mesh)}));
+    if (hosts.is_first_host()) store_analysis(run_directory, analysis);
+  }
+  hosts.wait_for_hosts();  // Closing a connection could discard what its shard has not read.
+}
+
+}  // namespace vuora
