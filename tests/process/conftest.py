@@ -1,6 +1,7 @@
 """Fixtures that the process tests share. $VUORA_BUILD_DIRECTORY selects the build."""
 
 import contextlib
+import shutil
 
 import pytest
 
@@ -9,6 +10,8 @@ from host_stalls import HostStallMonitor
 from isolation import confine_worker, enter_test_namespaces
 from lab import ExternalService, ScenarioRun
 from live_session import LiveSession
+
+HAS_FAILED = pytest.StashKey[bool]()
 
 
 def pytest_configure():
@@ -20,6 +23,15 @@ def pytest_runtest_protocol():
     """Also encloses the setup of wider fixtures. Their files outlive the test, but their servers become unreachable."""
     with enter_test_namespaces():
         yield
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item):
+    """Keeps `tmp_path` only after a failure: each etcd cluster takes 400 MB, and a whole run 16 GB."""
+    report = (yield).get_result()
+    item.stash[HAS_FAILED] = item.stash.get(HAS_FAILED, False) or report.failed
+    if report.when == "teardown" and not item.stash[HAS_FAILED] and "tmp_path" in item.funcargs:
+        shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)
 
 
 @pytest.fixture(autouse=True)

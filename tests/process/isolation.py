@@ -12,9 +12,9 @@ from lab import run_program
 CLONE_NEWNS = 0x00020000
 CLONE_NEWIPC = 0x08000000
 MIN_CORES_PER_WORKER = 2
-# Gateways scan the first for each other's files. An X server replaces any socket in the second that has the number of
-# its display, and that number is unique only within its network namespace.
-PRIVATE_DIRECTORIES = (Path("/dev/shm"), Path("/tmp/.X11-unix"))
+# Gateways scan the first for each other's files. In the others, an X server names its socket and its keymap after the
+# number of its display, which is unique only within its network namespace.
+PRIVATE_DIRECTORIES = (Path("/dev/shm"), Path("/tmp/.X11-unix"), Path("/var/lib/xkb"))
 
 
 def select_worker_cores(cores, worker_index, worker_count):
