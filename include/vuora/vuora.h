@@ -175,6 +175,10 @@ VUORA_API vuora_status vuora_submit_frame(vuora_session* session, const vuora_fr
 VUORA_API vuora_status vuora_drop_frame(vuora_session* session, uint64_t* index);
 /** Client only. The decoder has failed: frames are lost as "reference_lost" until the keyframe that this requests. */
 VUORA_API vuora_status vuora_request_keyframe(vuora_session* session);
+/** Client only. States how many frames per second the decoder sustains; 0 is no limit. */
+VUORA_API vuora_status vuora_set_max_frame_rate(vuora_session* session, uint32_t frames_per_second);
+/** Desktop only. Sets `*frames_per_second` to the most frames that the encoder should produce; 0 is no limit. */
+VUORA_API vuora_status vuora_get_frame_rate_target(vuora_session* session, uint32_t* frames_per_second);
 /** Desktop only. The newest update is delivered. */
 VUORA_API vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t size);
 /** Client only. `index` may be NULL. Fails with VUORA_ERROR_QUEUE_FULL if too much input is unacknowledged. */

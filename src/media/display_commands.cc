@@ -11,6 +11,8 @@ namespace {
 
 /// The longest time that input waits while the viewer waits for a frame.
 constexpr Duration kInputPollInterval = 2ms;
+/// While frames wait, the viewer presents a picture only this often.
+constexpr Duration kBusyPresentInterval = 50ms;
 
 }  // namespace
 
@@ -21,14 +23,15 @@ void send_display(const SessionOptions& options, const std::string& display_name
   VideoEncoder encoder(previous_image.width, previous_image.height, frame_rate);
   SendingSession session(options, /*obeys_targets=*/true, input_sink.get());
   session.wait_for_first_grant();
-  const Duration frame_interval = Duration{1s} / frame_rate;
+  int current_frame_rate = frame_rate;
   for (Timestamp tick = get_session_time(); session.sleep_until(tick);
-       tick = std::max(tick + frame_interval, get_session_time())) {
+       tick = std::max(tick + (Duration{1s} / current_frame_rate), get_session_time())) {
     const ScreenImage image = capture->capture_image();
     if (image.width != previous_image.width || image.height != previous_image.height) {
       encoder = VideoEncoder(image.width, image.height, frame_rate);  // Its first picture is a keyframe.
     }
     previous_image = image;
+    current_frame_rate = session.limit_frame_rate(frame_rate);
     const EncodedPicture picture =
         encoder.encode_picture(image.pixels, image.row_size, session.get_target_bit_rate(), session.take_grant());
     session.submit_frame(picture.payload, picture.is_keyframe, tick);
@@ -40,13 +43,26 @@ void view_display(const SessionOptions& options) {
   ViewerWindow window;
   VideoDecoder decoder;
   ReceivingSession session(options);
+  DecodeQueue queue;
+  AvPointer<AVFrame> newest_picture;
+  Timestamp present_time;
   while (session.is_running() && window.poll_events([&](const InputEvent& event) { session.send_input(event); })) {
-    AvPointer<AVFrame> newest_picture;
-    for (const DecodableFrame& frame : session.take_frames(kInputPollInterval)) {
-      AvPointer<AVFrame> picture = decoder.decode_picture(frame.payload);
-      if (picture && frame.is_shown) newest_picture = std::move(picture);
+    for (DecodableFrame& frame : session.take_frames(queue.is_empty() ? kInputPollInterval : 0ms)) {
+      queue.push_frame(std::move(frame));
     }
-    if (newest_picture) window.show_picture(*newest_picture);
+    const Timestamp now = get_session_time();
+    if (queue.poll_keyframe_request(now)) session.request_keyframe();
+    const std::optional<DecodableFrame> frame = queue.pop_frame(now);
+    if (!frame) continue;
+    AvPointer<AVFrame> picture = decoder.decode_picture(frame->payload);
+    if (const auto frame_rate = queue.record_decode_duration(get_session_time() - now)) {
+      session.set_max_frame_rate(*frame_rate);
+    }
+    if (picture && frame->is_shown) newest_picture = std::move(picture);
+    if (newest_picture && (queue.is_empty() || now - present_time >= kBusyPresentInterval)) {
+      window.show_picture(*std::exchange(newest_picture, nullptr));
+      present_time = now;
+    }
   }
   session.finish_session();
 }

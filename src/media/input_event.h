@@ -8,10 +8,11 @@
 
 namespace vuora {
 
+/// The viewer repeats the press of a held key. The desktop does not, because a delayed release would prolong it.
 struct KeyEvent {
   std::uint32_t keysym = 0;  // The X keysym of the key without modifiers.
   bool is_pressed = false;
-  std::string key_name;  // The XKB name of its position, which overrides `keysym`. Release 0.2.0 omits and ignores it.
+  std::string key_name;  // The XKB name of its position, which overrides `keysym`.
 };
 
 struct ButtonEvent {
@@ -25,7 +26,13 @@ struct PointerEvent {
   std::int32_t y = 0;
 };
 
-using InputEvent = std::variant<KeyEvent, ButtonEvent, PointerEvent>;
+/// Precedes each press of a key that is not a modifier, because a lock can change while another window has the focus.
+struct LockEvent {
+  bool is_caps_lock_on = false;
+  bool is_num_lock_on = false;
+};
+
+using InputEvent = std::variant<KeyEvent, ButtonEvent, PointerEvent, LockEvent>;
 
 /// Asks `send` to close the session. A client's own close leaves the desktop waiting for the next client.
 struct CloseRequest {};

@@ -73,8 +73,10 @@ void ReceivingSession::send_input(const ViewerMessage& message) {
 void ReceivingSession::queue_frame(const vuora_frame_outcome& outcome) {
   std::unique_lock lock(mutex_);
   condition_.wait(lock, [&] { return queued_size_ < kMaxQueuedSize || is_closing_; });
-  frames_.push_back(
-      {.payload = {outcome.data, outcome.data + outcome.size}, .is_shown = outcome.loss_reason == nullptr});
+  frames_.push_back({.payload = {outcome.data, outcome.data + outcome.size},
+                     .is_shown = outcome.loss_reason == nullptr,
+                     .is_keyframe = outcome.is_keyframe,
+                     .arrival_time = get_session_time()});
   queued_size_ += outcome.size;
   condition_.notify_all();
 }

@@ -3,16 +3,11 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "core/base/bytes.h"
+#include "media/decode_queue.h"
 #include "media/input_event.h"
 #include "media/media_session.h"
 
 namespace vuora {
-
-struct DecodableFrame {
-  ByteVector payload;
-  bool is_shown = false;  // A late frame is only decoded.
-};
 
 /// The client end. It queues frames for the main thread, so that slow output does not delay the session's heartbeats.
 class ReceivingSession final : public MediaSession {
@@ -22,6 +17,10 @@ class ReceivingSession final : public MediaSession {
 
   /// Returns the queued frames, after waiting at most `timeout` for one.
   [[nodiscard]] std::vector<DecodableFrame> take_frames(Duration timeout);
+  void request_keyframe() { check_status(vuora_request_keyframe(get_handle())); }
+  void set_max_frame_rate(std::uint32_t frame_rate) {
+    check_status(vuora_set_max_frame_rate(get_handle(), frame_rate));
+  }
   void send_input(const ViewerMessage& message);
 
  private:

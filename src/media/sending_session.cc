@@ -17,9 +17,7 @@ SendingSession::SendingSession(const SessionOptions& options, bool obeys_targets
     get_session<SendingSession>(self).count_lost_frames(reason, count);
   };
   config.handle_input = [](void* self, const std::uint8_t* data, std::size_t size) {
-    ByteVector bytes(data, data + size);
-    bytes.push_back(0);  // An omitted `key_name` decodes as empty.
-    const std::optional<ViewerMessage> message = Decoder(bytes).decode_value<ViewerMessage>();
+    const std::optional<ViewerMessage> message = Decoder({data, size}).decode_value<ViewerMessage>();
     if (message) get_session<SendingSession>(self).handle_message(*message);
   };
   if (input_sink != nullptr) {
@@ -36,6 +34,12 @@ void SendingSession::wait_for_first_grant() const {
 std::optional<std::size_t> SendingSession::take_grant() {
   const std::size_t byte_budget = byte_budget_.exchange(kNoGrant);
   return byte_budget != kNoGrant ? std::optional(byte_budget) : std::nullopt;
+}
+
+int SendingSession::limit_frame_rate(int max_frame_rate) const {
+  std::uint32_t target = 0;
+  check_status(vuora_get_frame_rate_target(get_handle(), &target));
+  return target > 0 && std::cmp_less(target, max_frame_rate) ? static_cast<int>(target) : max_frame_rate;
 }
 
 void SendingSession::submit_frame(ByteView payload, bool is_keyframe, Timestamp capture_time) {

@@ -21,6 +21,8 @@ class SendingSession final : public MediaSession {
   [[nodiscard]] std::optional<std::size_t> take_grant();
   /// Returns 0 before the first target.
   [[nodiscard]] std::int64_t get_target_bit_rate() const { return target_bit_rate_; }
+  /// Returns the frames per second that the session permits, at most `max_frame_rate`.
+  [[nodiscard]] int limit_frame_rate(int max_frame_rate) const;
   void submit_frame(ByteView payload, bool is_keyframe, Timestamp capture_time);
 
  private:

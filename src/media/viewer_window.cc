@@ -131,38 +131,44 @@ void ViewerWindow::show_picture(const AVFrame& picture) {
 bool ViewerWindow::poll_events(const InputHandler& handle_input) {
   SDL_Event event;
   // On X11, SDL reports a remapped modifier by its function. The X event just before that has its position.
-  std::string x_key_name;
+  XKeyPress x_press;
   while (SDL_PollEvent(&event) == 1) {
     if (event.type == SDL_QUIT) return false;
     if (event.type == SDL_WINDOWEVENT) draw_texture();
-    if (event.type == SDL_KEYDOWN || event.type == SDL_KEYUP) convert_key(event.key, x_key_name, handle_input);
+    if (event.type == SDL_KEYDOWN || event.type == SDL_KEYUP) convert_key(event.key, x_press, handle_input);
     convert_input(event, handle_input);
-    x_key_name = find_x_key_name(event);
+    x_press = read_x_key_press(event);
   }
   return true;
 }
 
-std::string ViewerWindow::find_x_key_name(const SDL_Event& event) {
-  if (event.type != SDL_SYSWMEVENT || event.syswm.msg->subsystem != SDL_SYSWM_X11) return "";
+ViewerWindow::XKeyPress ViewerWindow::read_x_key_press(const SDL_Event& event) {
+  if (event.type != SDL_SYSWMEVENT || event.syswm.msg->subsystem != SDL_SYSWM_X11) return {};
   const XEvent& x_event = event.syswm.msg->msg.x11.event;
-  if (x_event.type != KeyPress) return "";
+  if (x_event.type != KeyPress) return {};
   if (x_key_names_.empty()) x_key_names_ = read_x_key_names(DisplayString(x_event.xkey.display));
-  return x_key_names_[x_event.xkey.keycode];
+  const unsigned state = x_event.xkey.state;
+  return {x_key_names_[x_event.xkey.keycode], LockEvent{(state & LockMask) != 0, (state & Mod2Mask) != 0}};
 }
 
-void ViewerWindow::convert_key(const SDL_KeyboardEvent& event, const std::string& x_key_name,
+void ViewerWindow::convert_key(const SDL_KeyboardEvent& event, const XKeyPress& x_press,
                                const InputHandler& handle_input) {
-  if (event.repeat != 0) return;                         // The desktop's X server repeats a held key by itself.
   KeyEvent& key = pressed_keys_[event.keysym.scancode];  // The layout can change before the release.
   key.is_pressed = event.type == SDL_KEYDOWN;
-  if (key.is_pressed) {
+  if (key.is_pressed && event.repeat == 0) {
     key.keysym = convert_to_keysym(event.keysym.sym);
     // A modifier that is held when the window gains the focus has no X event, and travels as its keysym.
     const bool is_position_unknown =
         IsModifierKey(key.keysym) && std::string_view(SDL_GetCurrentVideoDriver()) == "x11";
-    key.key_name = !x_key_name.empty() || is_position_unknown ? x_key_name : find_key_name(event.keysym.scancode);
+    key.key_name =
+        !x_press.key_name.empty() || is_position_unknown ? x_press.key_name : find_key_name(event.keysym.scancode);
   }
-  if (key.keysym != 0 || !key.key_name.empty()) handle_input(key);
+  if (key.keysym == 0 && key.key_name.empty()) return;
+  if (key.is_pressed && !IsModifierKey(key.keysym)) {
+    const unsigned modifiers = event.keysym.mod;
+    handle_input(x_press.locks.value_or(LockEvent{(modifiers & KMOD_CAPS) != 0, (modifiers & KMOD_NUM) != 0}));
+  }
+  handle_input(key);
 }
 
 void ViewerWindow::draw_texture() {

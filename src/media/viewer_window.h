@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "media/input_event.h"
 #include "media/libav.h"
@@ -26,10 +27,16 @@ class ViewerWindow {
   [[nodiscard]] bool poll_events(const InputHandler& handle_input);
 
  private:
+  /// What an X key press tells, and SDL's event for it does not.
+  struct XKeyPress {
+    std::string key_name;
+    std::optional<LockEvent> locks;
+  };
+
   void draw_texture();
-  /// Returns the XKB name of the key in an X key press, and an empty one for any other event.
-  [[nodiscard]] std::string find_x_key_name(const SDL_Event& event);
-  void convert_key(const SDL_KeyboardEvent& event, const std::string& x_key_name, const InputHandler& handle_input);
+  /// The result is empty for any other event.
+  [[nodiscard]] XKeyPress read_x_key_press(const SDL_Event& event);
+  void convert_key(const SDL_KeyboardEvent& event, const XKeyPress& x_press, const InputHandler& handle_input);
 
   SDL_Window* window_ = nullptr;
   SDL_Renderer* renderer_ = nullptr;

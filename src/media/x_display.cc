@@ -4,6 +4,7 @@
 #include <X11/Xutil.h>
 #include <X11/extensions/XShm.h>
 #include <X11/extensions/XTest.h>
+#include <X11/keysym.h>
 #include <sys/shm.h>
 
 #include <cstring>
@@ -163,12 +164,29 @@ class XInput final : public InputSink {
     if (is_pressed) held_codes.insert(code);
   }
 
+  /// The X server decides at a press whether to repeat it, so its repeat is off only for that request.
+  void press_key(KeyCode keycode) {
+    XKeyboardState keyboard{};
+    XGetKeyboardControl(display_.get(), &keyboard);
+    if (held_keycodes_.contains(keycode)) {
+      if ((static_cast<std::uint8_t>(keyboard.auto_repeats[keycode / 8]) & (1U << (keycode % 8))) == 0) return;
+      XTestFakeKeyEvent(display_.get(), keycode, False, CurrentTime);
+    }
+    XAutoRepeatOff(display_.get());
+    XTestFakeKeyEvent(display_.get(), keycode, True, CurrentTime);
+    if (keyboard.global_auto_repeat == AutoRepeatModeOn) XAutoRepeatOn(display_.get());
+  }
+
   void inject_event(const KeyEvent& event) {
     const auto entry = keycodes_.find(event.key_name);
     if (entry == keycodes_.end() && event.keysym == NoSymbol) return;
     const KeyCode keycode = entry != keycodes_.end() ? entry->second : XKeysymToKeycode(display_.get(), event.keysym);
     if (keycode == 0) return;
-    XTestFakeKeyEvent(display_.get(), keycode, event.is_pressed, CurrentTime);
+    if (event.is_pressed) {
+      press_key(keycode);
+    } else {
+      XTestFakeKeyEvent(display_.get(), keycode, False, CurrentTime);
+    }
     record_state(held_keycodes_, keycode, event.is_pressed);
   }
 
@@ -180,6 +198,12 @@ class XInput final : public InputSink {
 
   void inject_event(const PointerEvent& event) {
     XTestFakeMotionEvent(display_.get(), DefaultScreen(display_.get()), event.x, event.y, CurrentTime);
+  }
+
+  void inject_event(const LockEvent& event) {
+    const unsigned num_lock_mask = XkbKeysymToModifiers(display_.get(), XK_Num_Lock);
+    XkbLockModifiers(display_.get(), XkbUseCoreKbd, LockMask | num_lock_mask,
+                     (event.is_caps_lock_on ? LockMask : 0) | (event.is_num_lock_on ? num_lock_mask : 0));
   }
 
   bool is_connection_lost_ = false;

@@ -355,6 +355,9 @@ class VirtualDisplay:
     def run_xdotool(self, *arguments):
         subprocess.run(["xdotool", *arguments], env=self.environment, check=True, timeout=30)
 
+    def run_xset(self, *arguments):
+        return subprocess.check_output(["xset", *arguments], env=self.environment, text=True, timeout=30)
+
     @contextlib.contextmanager
     def open_connection(self):
         xlib = ctypes.CDLL("libX11.so.6")
@@ -465,6 +468,51 @@ def test_keys_arrive_without_the_keyboard_extension(session, monkeypatch):
 def test_remapped_modifier_that_is_held_before_the_focus_keeps_its_function(session):
     pair = LiveDesktop(session, "us -option ctrl:swapcaps", held_keycode=66)
     assert wait_until(pair.desktop.list_held_keys) == [66]
+
+
+def start_terminal(pair, typed_path):
+    pair.session.start_process("xterm", "-geometry", "80x24+0+0", "-e", "tee", typed_path, env=pair.desktop.environment)
+    wait_until(typed_path.exists)
+    pair.desktop.run_xdotool("search", "--sync", "--onlyvisible", "--class", "xterm", "windowfocus", "--sync")
+
+
+def read_typed_line(pair, typed_path):
+    line_count = typed_path.read_text().count("\n")
+    pair.client.run_xdotool("key", "Return")
+    wait_until(lambda: typed_path.read_text().count("\n") > line_count)
+    return typed_path.read_text().splitlines()[-1]
+
+
+def test_only_the_viewer_repeats_a_held_key(session, tmp_path):
+    pair = LiveDesktop(session)
+    start_terminal(pair, typed_path := tmp_path / "typed.txt")
+    pair.desktop.run_xset("r", "on", "r", "rate", "20", "100")
+    pair.set_key(38, True)
+    time.sleep(0.5)  # The desktop sees the same when an outage delays the release.
+    pair.set_key(38, False)
+    assert read_typed_line(pair, typed_path) == "a"
+    assert "auto repeat:  on" in pair.desktop.run_xset("q")
+
+    pair.client.run_xset("r", "on", "r", "rate", "20", "100")
+    pair.client.set_key(56, True)
+    time.sleep(0.5)
+    pair.client.set_key(56, False)
+    pair.client.run_xset("r", "off")
+    assert read_typed_line(pair, typed_path).startswith("bb")
+
+
+def test_caps_lock_that_changes_without_the_focus_reaches_the_desktop(session, tmp_path):
+    pair = LiveDesktop(session)
+    start_terminal(pair, typed_path := tmp_path / "typed.txt")
+    session.start_process("xterm", env=pair.client.environment)
+    for expected_line in ("A", "a"):
+        pair.client.run_xdotool("search", "--sync", "--onlyvisible", "--class", "xterm", "windowfocus", "--sync")
+        pair.client.set_key(66, True)
+        pair.client.set_key(66, False)
+        pair.client.run_xdotool("search", "--name", "Vuora Desk", "windowfocus", "--sync")
+        pair.set_key(38, True)
+        pair.set_key(38, False)
+        assert read_typed_line(pair, typed_path) == expected_line
 
 
 def test_restarted_sender_releases_the_key_that_the_killed_one_held(session):

@@ -221,6 +221,7 @@ struct SessionUpdate {
   Epoch answered_epoch = 0;  // Of the last Activate. It was refused unless the checkpoint has this epoch.
   std::optional<AttachedClient> client;
   FlowControl flow_control;
+  std::optional<FrameRate> frame_rate_target;
 };
 
 /// The closed record of a client connection. The desktop hands it to another gateway, which makes a second copy.
@@ -249,6 +250,7 @@ struct ClientStatus {
   std::optional<FrameIndex> newest_late_index;
   std::uint64_t next_cursor_index = 0;  // One past the newest CursorUpdate received on this connection.
   std::optional<EchoRequest> echo_request;
+  std::optional<FrameRate> max_frame_rate;  // What the decoder sustains.
 };
 
 /// Answers the newest EchoRequest. A new primary repeats it until `ClientStatus::highest_epoch` confirms the

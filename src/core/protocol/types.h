@@ -16,6 +16,8 @@ using ConnectionId = std::uint64_t;
 /// Raised by the desktop at each activation. A connection has epoch 0 as a standby, and is activated at most once.
 using Epoch = std::uint32_t;
 using FrameIndex = std::uint64_t;
+/// In frames per second.
+using FrameRate = std::uint32_t;
 
 /// The time from capture after which a frame is neither sent nor shown.
 inline constexpr Duration kFrameDeadline = 250ms;

@@ -319,6 +319,17 @@ vuora_status vuora_request_keyframe(vuora_session* session) {
   return call_sender(session, [](ClientSession& client, Timestamp now) { client.request_keyframe(now); });
 }
 
+vuora_status vuora_set_max_frame_rate(vuora_session* session, uint32_t frames_per_second) {
+  return call_sender(session,
+                     [&](ClientSession& client, Timestamp /*now*/) { client.set_max_frame_rate(frames_per_second); });
+}
+
+vuora_status vuora_get_frame_rate_target(vuora_session* session, uint32_t* frames_per_second) {
+  return call_sender(session, [&](DesktopSession& desktop, Timestamp /*now*/) {
+    *require_pointer(frames_per_second, "frames_per_second") = desktop.get_statistics().frame_rate_target;
+  });
+}
+
 vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t size) {
   return call_sender(session,
                      [&](DesktopSession& desktop, Timestamp now) { desktop.send_cursor(view_data(data, size), now); });

@@ -12,6 +12,8 @@
 namespace vuora {
 namespace {
 
+/// No display is faster, so a higher limit is not worth its bytes in each report.
+constexpr FrameRate kUnlimitedFrameRate = 500;
 // Four seconds at 60 fps, which covers four of TCP's retransmissions.
 constexpr std::size_t kMaxUnopenedFrameCount = 256;
 // After SessionEnd, the primary has this long to send its last frames and close.
@@ -72,6 +74,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     const std::optional<std::uint64_t> index = input_.queue_event(payload, now);
     send_input_batches(now);
     return index;
+  }
+
+  void set_max_frame_rate(FrameRate frame_rate) override {
+    max_frame_rate_ = frame_rate > 0 && frame_rate < kUnlimitedFrameRate ? std::optional(frame_rate) : std::nullopt;
   }
 
   void request_keyframe(Timestamp now) override {
@@ -410,6 +416,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   void send_status(ClientSideConnection& connection, Timestamp now) {
     ClientStatus status = sequencer_.get_status();
     status.highest_epoch = epoch_;
+    status.max_frame_rate = max_frame_rate_;
     save_record(connection);  // The gateway takes the feedback as proof that its count has a copy here.
     connection.send_status(status, now);
   }
@@ -572,6 +579,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   BufferPool& pool_;
   FrameSequencer sequencer_;
   PictureMonitor picture_;
+  std::optional<FrameRate> max_frame_rate_;
   InterruptionLog interruptions_;
   std::optional<FrameIndex> interruption_end_index_;  // The epoch's first index, until the desktop has had its report.
   InputSender input_;

@@ -35,6 +35,8 @@ class ClientSession : public Endpoint {
   virtual std::optional<std::uint64_t> send_input(ByteView payload, Timestamp now) = 0;
   /// The decoder has lost its state. Predicted frames are lost as `reference_lost` until a keyframe arrives.
   virtual void request_keyframe(Timestamp now) = 0;
+  /// Tells the encoder the frames per second that the decoder sustains. 0 is no limit.
+  virtual void set_max_frame_rate(FrameRate frame_rate) = 0;
   virtual void send_audio(ByteView payload, Timestamp now) = 0;
   /// The channels may outlive the session, so that their last bytes can be read.
   [[nodiscard]] virtual const std::shared_ptr<ReliableChannels>& get_channels() const = 0;

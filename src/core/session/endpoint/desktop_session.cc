@@ -63,6 +63,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   [[nodiscard]] SessionStatistics get_statistics() const override {
     SessionStatistics statistics = add_connection_statistics(frames_.get_statistics());
     statistics.rate_target = rate_target_;
+    statistics.frame_rate_target = frame_rate_target_;
     return statistics;
   }
 
@@ -182,6 +183,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       const Duration contact_delay = update_time - client.silence - client.round_trip.to_duration() - *end_time_;
       has_contact_after_end_ = has_contact_after_end_ || (contact_delay > 0ns && contact_delay < kMaxEndContactDelay);
     }
+    frame_rate_target_ = update.frame_rate_target.value_or(0);
     handle_flow_control(update.flow_control, now);
     release_deferred_grant(now);
   }
@@ -400,6 +402,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   Timestamp grant_time_;
   Timestamp keyframe_capture_time_ = Timestamp::min();
   PayloadRate rate_target_;
+  FrameRate frame_rate_target_ = 0;
   ByteVector cursor_;
   std::uint64_t cursor_count_ = 0;
   Duration cursor_batch_delay_{};

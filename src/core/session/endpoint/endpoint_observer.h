@@ -85,11 +85,12 @@ struct SessionStatistics {
   GatewayId gateway_id = 0;  // When active.
   Epoch epoch = 0;
   bool has_standby = false;
-  bool is_tunnelled = false;      // Client only.
-  Duration round_trip{};          // The minimum to the primary gateway.
-  PayloadRate rate_target;        // Desktop only.
-  std::uint64_t frame_count = 0;  // Submitted by a desktop, or shown by a client.
-  PayloadBytes frame_bytes;       // Of those frames.
+  bool is_tunnelled = false;        // Client only.
+  Duration round_trip{};            // The minimum to the primary gateway.
+  PayloadRate rate_target;          // Desktop only.
+  FrameRate frame_rate_target = 0;  // Desktop only. 0 is no limit.
+  std::uint64_t frame_count = 0;    // Submitted by a desktop, or shown by a client.
+  PayloadBytes frame_bytes;         // Of those frames.
   EnumArray<LossReason, std::uint64_t> lost_frame_counts;
 };
 

@@ -7,6 +7,8 @@ namespace {
 constexpr double kLimitingStallFraction = 0.05;
 /// Repair hides less loss than this.
 constexpr double kLimitingUplinkLoss = 0.03;
+/// An encoder that obeys a frame rate target stays a little under it.
+constexpr double kLimitingFrameRateFraction = 0.85;
 
 Bottleneck get_share_bottleneck(PacingConstraint constraint) {
   switch (constraint) {
@@ -24,13 +26,16 @@ Bottleneck get_share_bottleneck(PacingConstraint constraint) {
 
 Bottleneck find_bottleneck(const BottleneckSignals& signals, const UplinkStatus& uplink) {
   if (signals.is_client_slow) return Bottleneck::client;
-  if (signals.has_frames && uplink.health.stall_fraction >= kLimitingStallFraction) return Bottleneck::gateway_cpu;
+  if (signals.frame_count > 0 && uplink.health.stall_fraction >= kLimitingStallFraction) return Bottleneck::gateway_cpu;
   if (signals.is_client_silent) {
     return uplink.health.uplink_loss_fraction >= kLimitingUplinkLoss ? Bottleneck::gateway_uplink
                                                                      : Bottleneck::access_link;
   }
+  if (signals.max_frame_rate && signals.frame_count >= *signals.max_frame_rate * kLimitingFrameRateFraction) {
+    return Bottleneck::client;
+  }
   if (!signals.is_rate_limited && !signals.has_late_frames && !signals.has_network_loss) {
-    if (!signals.has_frames) return Bottleneck::none;
+    if (signals.frame_count == 0) return Bottleneck::none;
     return signals.has_cross_traffic ? Bottleneck::cross_traffic : Bottleneck::encoder;
   }
   if (uplink.health.uplink_loss_fraction >= kLimitingUplinkLoss) return Bottleneck::gateway_uplink;

@@ -7,15 +7,16 @@ namespace vuora {
 
 /// What one flow has observed in a second.
 struct BottleneckSignals {
-  bool has_frames = false;
+  std::uint32_t frame_count = 0;
   bool is_rate_limited = false;   // Its frames queued or were shed, or its encoder was held to the rate target.
   bool has_late_frames = false;   // They expired in the gateway, or reached the client after their deadline.
   bool has_network_loss = false;  // The client could not complete a frame.
   bool is_client_slow = false;    // Its socket overflowed.
   bool is_client_silent = false;
-  bool is_uplink_limited = false;  // Its share is less than the rate of its path.
-  bool is_token_limited = false;   // The `max_rate` of its tokens is less than both.
-  bool has_cross_traffic = false;  // Another program keeps a queue on its access link.
+  bool is_uplink_limited = false;           // Its share is less than the rate of its path.
+  bool is_token_limited = false;            // The `max_rate` of its tokens is less than both.
+  bool has_cross_traffic = false;           // Another program keeps a queue on its access link.
+  std::optional<FrameRate> max_frame_rate;  // Of the client's decoder.
 };
 
 /// Returns what limits the flow's picture.

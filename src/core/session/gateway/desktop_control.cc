@@ -138,6 +138,7 @@ void DesktopControl::send_update(Timestamp now) {
   if (flow_) {
     flow_->send_desktop_notices();
     update.flow_control = flow_->take_flow_control(now);
+    update.frame_rate_target = peers_.get_connection()->get_client_status().max_frame_rate;
     if (update.flow_control.stall_budget.count > 0) update_time_ = now + kCheckpointInterval;
   }
   peers_.get_desktop()->stream.send_message(update);

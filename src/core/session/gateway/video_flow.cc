@@ -113,7 +113,7 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
                               !connection_.get_client_status().last_decoded_index;
   if (descriptor.is_keyframe()) newest_keyframe_index_ = descriptor.index;
   ++context_.counters.received_frame_count;
-  bottleneck_signals_.has_frames = true;
+  ++bottleneck_signals_.frame_count;
   descriptor.capture_time = std::min(descriptor.capture_time, now);
   ingest_delay_ = now - descriptor.capture_time;
   min_ingest_delay_ = std::min(min_ingest_delay_, ingest_delay_);
@@ -476,6 +476,7 @@ void VideoFlow::update_bottleneck(bool has_stalled_ingest, Timestamp now) {
       encoder_.is_target_limited() || encoder_.get_offered_rate() > max_rate_ * kNearOverloadFraction;
   signals.has_late_frames |= std::exchange(late_index_, late_index) != late_index;
   signals.is_client_slow = std::exchange(overflowed_traffic_, overflowed) != overflowed;
+  signals.max_frame_rate = connection_.get_client_status().max_frame_rate;
   signals.is_client_silent = connection_.get_silence(now) > kLimitingClientSilence;
   signals.is_uplink_limited = get_forecast(now).is_uplink_limited;
   signals.is_token_limited = max_rate_ < std::min(share, path.drain_rate);

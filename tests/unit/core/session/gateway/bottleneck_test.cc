@@ -6,7 +6,7 @@ namespace vuora {
 namespace {
 
 TEST(BottleneckTest, LateFramesAreNeverTheEncoders) {
-  BottleneckSignals signals{.has_frames = true};
+  BottleneckSignals signals{.frame_count = 60};
   EXPECT_EQ(find_bottleneck(signals, {}), Bottleneck::encoder);
   signals.has_late_frames = true;
   EXPECT_EQ(find_bottleneck(signals, {}), Bottleneck::access_link);
@@ -15,13 +15,13 @@ TEST(BottleneckTest, LateFramesAreNeverTheEncoders) {
 }
 
 TEST(BottleneckTest, LossOnEveryPathIsTheUplinks) {
-  const BottleneckSignals signals{.has_frames = true, .has_network_loss = true};
+  const BottleneckSignals signals{.frame_count = 60, .has_network_loss = true};
   EXPECT_EQ(find_bottleneck(signals, {}), Bottleneck::access_link);
   EXPECT_EQ(find_bottleneck(signals, {.health = {.uplink_loss_fraction = 0.2}}), Bottleneck::gateway_uplink);
 }
 
 TEST(BottleneckTest, ShareNamesWhatSetsThePacingRate) {
-  const BottleneckSignals signals{.has_frames = true, .is_rate_limited = true, .is_uplink_limited = true};
+  const BottleneckSignals signals{.frame_count = 60, .is_rate_limited = true, .is_uplink_limited = true};
   EXPECT_EQ(find_bottleneck(signals, {}), Bottleneck::uplink_share);
   EXPECT_EQ(find_bottleneck(signals, {.constraint = PacingConstraint::uplink}), Bottleneck::gateway_uplink);
   EXPECT_EQ(find_bottleneck(signals, {.constraint = PacingConstraint::cpu}), Bottleneck::gateway_cpu);

@@ -43,6 +43,16 @@ TEST_F(ReportedStatusTest, PauseOfTheClientCountsAsClient) {
   EXPECT_GE(get_seconds(Bottleneck::client), 3);
 }
 
+TEST_F(ReportedStatusTest, SlowDecoderLimitsFrameRateAndCountsAsClient) {
+  for (const auto& [frame_rate, bottleneck] :
+       {std::pair{20U, Bottleneck::client}, {400U, Bottleneck::encoder}, {0U, Bottleneck::encoder}}) {
+    client_.session->set_max_frame_rate(frame_rate);
+    fleet_.run_for(2s);
+    EXPECT_EQ(desktop_.session->get_statistics().frame_rate_target, frame_rate);
+    EXPECT_EQ(get_session_status().bottleneck, bottleneck);
+  }
+}
+
 TEST_F(ReportedStatusTest, StalledIngestIsNotAnIdleEncoder) {
   EXPECT_EQ(run_fault(desktop_.is_link_down).bottleneck, std::nullopt);
   EXPECT_EQ(get_seconds(Bottleneck::none), 0);
