@@ -6,6 +6,9 @@ endforeach()
 add_executable(security_cost security_cost.cc)
 target_link_libraries(security_cost PRIVATE vuora_platform_io)
 
+add_executable(fleet_sessions fleet_faults/fleet_sessions.cc)
+target_link_libraries(fleet_sessions PRIVATE vuora_endpoint CLI11::CLI11)
+
 add_executable(bad_peer_latency bad_peer_latency.cc)
 target_include_directories(bad_peer_latency PRIVATE ../tests/unit)
 target_link_libraries(bad_peer_latency PRIVATE vuora_gateway vuora_endpoint_api)
@@ -26,5 +29,5 @@ if(VUORA_BUILD_BENCHMARKS)
 
   add_custom_target(benchmark_programs)
   add_dependencies(benchmark_programs vuora vuora-lab vuora_endpoint_api peer_benchmark
-                   bad_peer_latency frame_cost ledger_cost ledger_history security_cost)
+                   bad_peer_latency fleet_sessions frame_cost ledger_cost ledger_history security_cost)
 endif()
