@@ -27,7 +27,7 @@ class LedgerPusher {
     Timestamp expiry_time;
   };
 
-  /// One of the two copies. Each has a thread, so that a silent gateway does not delay the other.
+  /// One of the two copies. Each has a task, so that a silent gateway does not delay the other.
   struct Replica {
     std::vector<LedgerEntry> entries;
     std::optional<FleetMember> peer;

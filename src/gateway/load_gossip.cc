@@ -8,14 +8,13 @@
 namespace vuora {
 namespace {
 
-/// With those that have chosen it, a gateway has six on average, so a report crosses 1,000 gateways in five hops.
-constexpr std::size_t kNeighborCount = 3;
+/// A change waits at most this long at each hop.
 constexpr Duration kGossipRoundInterval = 100ms;
-/// Without local changes, one neighbor is asked for its changes at this interval.
-constexpr Duration kIdleExchangeInterval = 300ms;
-/// The graph then follows the fleet's growth and failed gateways' return, at one handshake and table each time.
-constexpr Duration kNeighborRotationInterval = 20s;
-constexpr Duration kFailedNeighborDelay = 10s;
+/// Without local changes, each neighbor is asked for its changes at this interval.
+constexpr Duration kIdleExchangeInterval = 1s;
+constexpr Duration kFailedExchangeInterval = 300ms;
+/// The graph then follows the fleet's growth and heals after a partition, at one handshake and table each time.
+constexpr Duration kMaxNeighborLifetime = 1min;
 /// The whole fleet reports at most 200 changes of counts a second. A change of availability does not wait.
 constexpr Duration kReportIntervalPerMember = 5ms;
 /// A publication copies the whole list.
@@ -31,8 +30,11 @@ LoadGossip::LoadGossip(const Fleet& fleet, const PolicyStore& policy, std::funct
       policy_(policy),
       read_load_(std::move(read_load)),
       publish_entries_(std::move(publish_entries)),
-      table_(generate_random<std::uint64_t>() | 1, fleet.get_local_id(), fleet.get_local_member().zone, read_load_()),
-      task_("vuora-gossip", [this] { return run_round(); }) {}
+      table_(generate_random<std::uint64_t>() | 1, fleet.get_local_id(), fleet.get_local_member().zone, read_load_()) {
+  for (Neighbor& neighbor : neighbors_)
+    neighbor.task.emplace("vuora-gossip", [this, &neighbor] { return exchange_changes(neighbor); });
+  task_.emplace("vuora-gossip", [this] { return run_round(); });
+}
 
 LoadChanges LoadGossip::handle_exchange(const LoadExchange& exchange) {
   const std::scoped_lock lock(table_mutex_);
@@ -58,31 +60,16 @@ std::vector<FleetEntry> LoadGossip::list_entries() {
   return entries;
 }
 
-std::uint64_t LoadGossip::get_sequence() {
-  const std::scoped_lock lock(table_mutex_);
-  return table_.get_end_cursor().sequence;
-}
-
 Duration LoadGossip::run_round() {
   const Timestamp now = get_monotonic_time();
   update_local_load(now);
-  select_neighbors(now);
-  std::ranges::sort(neighbors_, {}, &Neighbor::exchange_time);
-  std::erase_if(neighbors_, [&](Neighbor& neighbor) {
-    if (neighbor.sent_cursor.sequence == get_sequence() && now < next_exchange_time_) return false;
-    next_exchange_time_ = now + kIdleExchangeInterval;
-    neighbor.exchange_time = now;
-    try {
-      exchange_changes(neighbor);
-      return false;
-    } catch (const std::exception& error) {
-      spdlog::debug("cannot exchange loads with gateway {}: {}", neighbor.member.addresses.gateway_id, error.what());
-      retry_times_[neighbor.member.addresses.gateway_id] = now + kFailedNeighborDelay;
-      next_selection_time_ = {};
-      return true;
-    }
-  });
-  if (const std::uint64_t sequence = get_sequence(); sequence != published_sequence_ && now >= next_publication_time_) {
+  std::unique_lock lock(table_mutex_);
+  const std::uint64_t sequence = table_.get_end_cursor().sequence;
+  lock.unlock();
+  if (std::exchange(sent_sequence_, sequence) != sequence) {
+    for (Neighbor& neighbor : neighbors_) neighbor.task->request_iteration();
+  }
+  if (sequence != published_sequence_ && now >= next_publication_time_) {
     published_sequence_ = sequence;
     next_publication_time_ = now + (kPublicationIntervalPerMember * fleet_.get_member_count());
     publish_entries_();
@@ -94,38 +81,53 @@ void LoadGossip::update_local_load(Timestamp now) {
   const GatewayLoad load = read_load_();
   const Duration report_interval = kReportIntervalPerMember * fleet_.get_member_count();
   const std::scoped_lock lock(table_mutex_);
-  const GatewayLoad reported = table_.get_local_report().load;
+  const GatewayLoad reported = table_.get_local_report().load.value();
   if (load == reported || (load.availability == reported.availability && now < next_report_time_)) return;
   next_report_time_ = now + report_interval;
   table_.set_local_load(load);
 }
 
-void LoadGossip::select_neighbors(Timestamp now) {
-  std::erase_if(retry_times_, [now](const auto& entry) { return entry.second <= now; });
-  const std::size_t peer_count = fleet_.get_member_count() - 1;
-  const std::size_t expected_count = std::min(kNeighborCount, peer_count - std::min(peer_count, retry_times_.size()));
-  if (now < next_selection_time_ && neighbors_.size() >= expected_count) return;
-  next_selection_time_ = now + generate_random_delay(2 * kNeighborRotationInterval);
-  if (neighbors_.size() == kNeighborCount && peer_count > kNeighborCount) neighbors_.pop_back();
-  for (FleetMember& peer : fleet_.sample_peers(kNeighborCount + retry_times_.size())) {
-    if (neighbors_.size() < kNeighborCount && !retry_times_.contains(peer.addresses.gateway_id) &&
-        std::ranges::find(neighbors_, peer, &Neighbor::member) == neighbors_.end()) {
-      neighbors_.push_back({.member = std::move(peer)});
-    }
+std::optional<FleetMember> LoadGossip::select_member(Neighbor& neighbor) {
+  if (&neighbor == &neighbors_.front()) {
+    const std::scoped_lock lock(table_mutex_);
+    const std::optional<GatewayId> id = table_.find_successor(std::bind_front(&Fleet::has_member, &fleet_));
+    return id ? fleet_.find_member(*id) : std::nullopt;
   }
+  const Timestamp now = get_monotonic_time();
+  if (neighbor.member && now < neighbor.replacement_time)
+    return fleet_.find_member(neighbor.member->addresses.gateway_id);
+  neighbor.replacement_time = now + generate_random_delay(kMaxNeighborLifetime);
+  std::vector<FleetMember> peers = fleet_.sample_peers(1);
+  return peers.empty() ? std::nullopt : std::optional(std::move(peers.front()));
 }
 
-void LoadGossip::exchange_changes(Neighbor& neighbor) {
+Duration LoadGossip::exchange_changes(Neighbor& neighbor) {
+  if (std::optional<FleetMember> member = select_member(neighbor); member != neighbor.member) {
+    neighbor.member = std::move(member);
+    neighbor.sent_cursor = neighbor.received_cursor = {};
+  }
+  if (!neighbor.member) return kFailedExchangeInterval;
+  const GatewayId gateway_id = neighbor.member->addresses.gateway_id;
   std::unique_lock lock(table_mutex_);
   LoadChanges sent = table_.list_changes(neighbor.sent_cursor);
   lock.unlock();
-  const LoadExchange exchange{std::move(sent.reports), neighbor.received_cursor};
-  const LoadChanges received = call_peer(neighbor.member, policy_, exchange).load_changes.value();
+  LoadChanges received;
+  try {
+    const LoadExchange exchange{std::move(sent.reports), neighbor.received_cursor};
+    received = call_peer(*neighbor.member, policy_, exchange).load_changes.value();
+  } catch (const std::exception& error) {
+    spdlog::debug("cannot exchange loads with gateway {}: {}", gateway_id, error.what());
+    neighbor.member.reset();
+    lock.lock();
+    table_.withdraw_load(gateway_id);
+    return kFailedExchangeInterval;
+  }
   const std::uint64_t previous_table_id = std::exchange(neighbor.received_cursor, received.end_cursor).table_id;
   const bool has_restarted = previous_table_id != 0 && previous_table_id != received.end_cursor.table_id;
   neighbor.sent_cursor = has_restarted ? LoadCursor{} : sent.end_cursor;
   lock.lock();
   table_.merge_reports(received.reports);
+  return kIdleExchangeInterval;
 }
 
 }  // namespace vuora

@@ -8,10 +8,11 @@
 namespace vuora {
 
 /// Spreads each gateway's zone and load through the fleet. A gateway exchanges the changes of its LoadTable with three
-/// random peers, so its cost at rest is the same in any fleet. See journal/load-gossip.md. Thread-safe.
+/// neighbors, so its cost at rest is the same in any fleet, and withdraws the load of one that fails. Two are random.
+/// The first is its successor by id, so that every gateway is watched. See journal/load-gossip.md. Thread-safe.
 class LoadGossip {
  public:
-  /// Both callbacks run on the thread of this class. `publish_entries` is called after loads have changed.
+  /// Both callbacks run on another thread. `publish_entries` is called after loads have changed.
   LoadGossip(const Fleet& fleet, const PolicyStore& policy, std::function<GatewayLoad()> read_load,
              std::function<void()> publish_entries);
 
@@ -20,18 +21,19 @@ class LoadGossip {
   [[nodiscard]] std::vector<FleetEntry> list_entries();
 
  private:
+  /// Each has a task, so that a silent one delays no other.
   struct Neighbor {
-    FleetMember member;
+    std::optional<FleetMember> member;
+    Timestamp replacement_time;
     LoadCursor sent_cursor;      // In the local table.
     LoadCursor received_cursor;  // In the neighbor's table.
-    Timestamp exchange_time = Timestamp::min();
+    std::optional<PeriodicTask> task;
   };
 
   Duration run_round();
   void update_local_load(Timestamp now);
-  void select_neighbors(Timestamp now);
-  void exchange_changes(Neighbor& neighbor);
-  [[nodiscard]] std::uint64_t get_sequence();
+  [[nodiscard]] std::optional<FleetMember> select_member(Neighbor& neighbor);
+  Duration exchange_changes(Neighbor& neighbor);
 
   const Fleet& fleet_;
   const PolicyStore& policy_;
@@ -39,14 +41,12 @@ class LoadGossip {
   std::function<void()> publish_entries_;
   std::mutex table_mutex_;
   LoadTable table_;
-  std::vector<Neighbor> neighbors_;
-  std::map<GatewayId, Timestamp> retry_times_;  // Of the peers that have failed.
-  Timestamp next_selection_time_;
-  Timestamp next_exchange_time_;
   Timestamp next_report_time_;
   Timestamp next_publication_time_;
+  std::uint64_t sent_sequence_ = 0;
   std::uint64_t published_sequence_ = 0;
-  PeriodicTask task_;
+  std::array<Neighbor, 3> neighbors_;
+  std::optional<PeriodicTask> task_;
 };
 
 }  // namespace vuora

@@ -157,6 +157,12 @@ bool Fleet::has_member(GatewayId gateway_id) const {
   return std::ranges::binary_search(members_, gateway_id, {}, get_member_id);
 }
 
+std::optional<FleetMember> Fleet::find_member(GatewayId gateway_id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto members = std::ranges::equal_range(members_, gateway_id, {}, get_member_id);
+  return members.empty() ? std::nullopt : std::optional(members.front());
+}
+
 std::set<GatewayId> Fleet::get_peer_ids() const {
   const std::scoped_lock lock(mutex_);
   std::set<GatewayId> ids;

@@ -56,6 +56,7 @@ class Fleet {
   [[nodiscard]] std::vector<FleetMember> get_members() const;
   [[nodiscard]] std::size_t get_member_count() const;
   [[nodiscard]] bool has_member(GatewayId gateway_id) const;
+  [[nodiscard]] std::optional<FleetMember> find_member(GatewayId gateway_id) const;
   [[nodiscard]] std::set<GatewayId> get_peer_ids() const;
   [[nodiscard]] WallTime get_change_time() const;
   /// Returns up to `max_count` other members, chosen and ordered at random.

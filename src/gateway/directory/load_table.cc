@@ -10,12 +10,17 @@ constexpr int kRunVersionBitCount = 32;
 // Two runs of a gateway start at different versions, so that a peer does not take one's report for the other's.
 LoadTable::LoadTable(std::uint64_t table_id, GatewayId local_id, std::string local_zone, GatewayLoad local_load)
     : local_id_(local_id), end_cursor_{.table_id = table_id} {
-  store_report({local_id, table_id >> kRunVersionBitCount, std::move(local_zone), local_load});
+  store_report({local_id, (table_id >> kRunVersionBitCount) * 2, std::move(local_zone), local_load});
 }
 
 void LoadTable::set_local_load(GatewayLoad load) {
   const LoadReport& local = get_local_report();
-  if (load != local.load) store_report({local_id_, local.version + 1, local.zone, load});
+  if (load != local.load) store_report({local_id_, local.version + 2, local.zone, load});
+}
+
+void LoadTable::withdraw_load(GatewayId gateway_id) {
+  const LoadReport* report = find_report(gateway_id);
+  if (report != nullptr && report->load) store_report({gateway_id, report->version | 1, report->zone, std::nullopt});
 }
 
 void LoadTable::merge_reports(std::span<const LoadReport> reports) {
@@ -24,7 +29,7 @@ void LoadTable::merge_reports(std::span<const LoadReport> reports) {
     if (known != nullptr && report.version <= known->version) continue;
     if (report.gateway_id == local_id_) {
       const LoadReport& local = get_local_report();
-      store_report({local_id_, report.version + 1, local.zone, local.load});
+      store_report({local_id_, (report.version | 1) + 1, local.zone, local.load});
     } else {
       store_report(report);
     }
@@ -49,6 +54,14 @@ void LoadTable::erase_reports(const std::function<bool(GatewayId)>& is_obsolete)
 const LoadReport* LoadTable::find_report(GatewayId gateway_id) const {
   const auto entry = entries_.find(gateway_id);
   return entry == entries_.end() ? nullptr : &entry->second.report;
+}
+
+std::optional<GatewayId> LoadTable::find_successor(const std::function<bool(GatewayId)>& is_member) const {
+  for (auto entry = entries_.upper_bound(local_id_);; ++entry) {
+    if (entry == entries_.end()) entry = entries_.begin();
+    if (entry->first == local_id_) return std::nullopt;
+    if (entry->second.report.load && is_member(entry->first)) return entry->first;
+  }
 }
 
 void LoadTable::store_report(LoadReport report) {

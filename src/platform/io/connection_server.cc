@@ -14,6 +14,8 @@ constexpr std::uint32_t kConnectionEvents = EPOLLIN | EPOLLONESHOT;
 ConnectionServer::ConnectionServer(std::size_t max_thread_count, Duration idle_timeout)
     : idle_timeout_(idle_timeout), threads_(max_thread_count) {
   epoll_.change_interest(EPOLL_CTL_ADD, stop_event_.get_descriptor(), EPOLLIN);
+  const std::scoped_lock lock(mutex_);
+  ensure_waiting_thread();
 }
 
 ConnectionServer::~ConnectionServer() {
@@ -29,7 +31,6 @@ void ConnectionServer::add_connection(int socket, InputHandler handle_input) {
   const std::scoped_lock lock(mutex_);
   epoll_.change_interest(EPOLL_CTL_ADD, socket, kConnectionEvents);
   connections_[socket] = {std::move(handle_input), get_monotonic_time() + idle_timeout_};
-  ensure_waiting_thread();
 }
 
 void ConnectionServer::ensure_waiting_thread() {
@@ -66,7 +67,7 @@ void ConnectionServer::run_thread() {
     }
     close_idle_connections(get_monotonic_time());
     // Linux wakes the thread that waited last, so the others time out.
-    if (events.empty() && (waiting_thread_count_ > 1 || connections_.empty())) {
+    if (events.empty() && waiting_thread_count_ > 1) {
       --waiting_thread_count_;
       return;
     }

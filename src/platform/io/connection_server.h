@@ -11,7 +11,7 @@
 namespace vuora {
 
 /// Runs blocking handlers for sockets that have input. An idle socket occupies no thread, a blocked handler delays no
-/// other, and threads that are no longer needed end. Thread-safe.
+/// other, and idle threads end, except one. Thread-safe.
 class ConnectionServer {
  public:
   /// Returns whether to keep the connection. It owns the socket, and must not throw.

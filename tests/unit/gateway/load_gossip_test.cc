@@ -47,6 +47,10 @@ TEST(LoadGossipTest, SpreadsZonesAndLoadsAlsoAfterMostGatewaysHaveStopped) {
   while (nodes.size() > 3) nodes.pop_back();
   nodes[1].availability = Availability::full;
   EXPECT_TRUE(wait_until([&] { return has_spread(Availability::full); }));
+  EXPECT_TRUE(wait_until([&] {
+    return std::ranges::count_if(nodes[1].gossip.list_entries(),
+                                 [](const FleetEntry& entry) { return entry.load.has_value(); }) == 3;
+  }));
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ TEST(LoadTableTest, IgnoresOlderAndRepeatedReports) {
 
   table.merge_reports(older.reports);
   copy_reports(source, table);
-  EXPECT_EQ(table.find_report(1)->load.availability, Availability::full);
+  EXPECT_EQ(table.find_report(1)->load.value().availability, Availability::full);
   EXPECT_TRUE(table.list_changes(cursor).reports.empty());
 }
 
@@ -49,6 +49,24 @@ TEST(LoadTableTest, RestartedGatewayReplacesReportOfPreviousRun) {
     EXPECT_EQ(peer.find_report(1)->zone, "c");
     EXPECT_EQ(peer.find_report(1)->load, GatewayLoad{.free_slot_count = 8});
   }
+}
+
+TEST(LoadTableTest, WithdrawsLoadUntilItsGatewayRefutesThat) {
+  LoadTable table(kLowTableId, 5, "", {});
+  LoadTable first(2, 1, "", {});
+  copy_reports(first, table);
+  copy_reports(LoadTable(3, 7, "", {}), table);
+  const auto find_successor = [&] { return table.find_successor([](GatewayId) { return true; }); };
+  EXPECT_EQ(find_successor(), 7);
+  table.withdraw_load(7);
+  EXPECT_EQ(find_successor(), 1);
+  table.withdraw_load(1);
+  copy_reports(first, table);
+  EXPECT_EQ(find_successor(), std::nullopt);
+
+  copy_reports(table, first);
+  copy_reports(first, table);
+  EXPECT_EQ(find_successor(), 1);
 }
 
 TEST(LoadTableTest, ErasesEveryObsoleteReportButTheLocalOne) {
