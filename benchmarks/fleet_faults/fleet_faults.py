@@ -16,7 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/process"))
 
-from fleet_rig import ZONE_COUNT, FleetRig, FleetSize
+from fleet_rig import MAX_THREAD_COUNT, ZONE_COUNT, FleetRig, FleetSize
 
 from fleet import Gateway
 from kernel_network import ISOLATION_PREFIX
@@ -212,9 +212,8 @@ class FaultBenchmark:
             costs_ms.append(1_000 * self.measure_rest(20)["gateways"] / running_count)
             thread_count = self.rig.count_threads() / running_count
             print(f"    {running_count} idle gateways: {costs_ms[-1]:.1f} ms/s and {thread_count:.0f} threads each")
-            max_thread_count = 0.8 * int(Path("/proc/sys/kernel/pid_max").read_text())
-            if thread_count * len(self.rig.gateways) > max_thread_count:
-                self.check_target("threads that the fleet needs", thread_count * len(self.rig.gateways), max_thread_count)
+            if (needed_count := thread_count * len(self.rig.gateways)) > MAX_THREAD_COUNT:
+                self.check_target("threads that the fleet needs", needed_count, MAX_THREAD_COUNT)
                 return False
         self.check_target("CPU time of an idle gateway, ms/s", costs_ms[1], REST_CPU_TOLERANCE * costs_ms[0])
         return True

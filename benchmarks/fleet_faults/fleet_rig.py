@@ -26,6 +26,13 @@ ZONE_COUNT = 3
 # A client holds four descriptors at rest, and a few more while it moves.
 MAX_GROUP_SIZE = 2_000
 SAMPLE_INTERVAL_S = 0.5
+# Leaves the machine's other programs some process ids. RLIMIT_NPROC does not apply to root, so the gateways run as
+# another user, with a capability for the rig's files.
+MAX_THREAD_COUNT = int(Path("/proc/sys/kernel/pid_max").read_text()) * 3 // 4
+GATEWAY_COMMAND_PREFIX = [
+    *("prlimit", f"--nproc={MAX_THREAD_COUNT}"),
+    *("setpriv", "--reuid=54322", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"),
+]
 FIREWALL_RULES = """
 table ip rig {
   set silent { type ipv4_addr; }
@@ -140,7 +147,7 @@ class FleetRig:
         self.cleanup.callback(self.kill_gateways, self.gateways)
         for gateway_id in range(self.size.gateway_count):
             host = get_gateway_host(gateway_id)
-            self.fleet.add_gateway(
+            gateway = self.fleet.add_gateway(
                 zone=f"zone-{gateway_id % ZONE_COUNT}",
                 etcd_endpoints=etcd.urls,
                 archive=archive.urls[0],
@@ -148,6 +155,7 @@ class FleetRig:
                 uplink_mbps=10 * self.size.slot_count,
                 **{f"{name}_bind": f"{host}:{7400 + index}" for index, name in enumerate(("desktop", "client", "peer"))},
             )
+            gateway.command_prefix = GATEWAY_COMMAND_PREFIX
 
     def start_gateways(self, gateways: list[Gateway]) -> None:
         self.change_silent_set("delete", gateways)
