@@ -16,7 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/process"))
 
-from fleet_rig import MAX_THREAD_COUNT, ZONE_COUNT, FleetRig, FleetSize
+from fleet_rig import ZONE_COUNT, FleetRig, FleetSize, get_max_thread_count, limit_thread_count
 
 from fleet import Gateway
 from kernel_network import ISOLATION_PREFIX
@@ -62,8 +62,8 @@ class FaultBenchmark:
             late_ms = max((int(event.cause) for event in lateness if first <= event.time_s < last), default=0)
             causes = collections.Counter(event.cause for event in moves if first <= event.time_s < last)
             print(
-                f"    {first - start_time:3.0f}-{last - start_time:3.0f} s: cores: {cores}; {rates['dials']:.0f} dials/s;"
-                f" ends up to {late_ms} ms late; activations {dict(causes)}"
+                f"    {first - start_time:3.0f}-{last - start_time:3.0f} s: cores: {cores};"
+                f" {rates['dials']:.0f} dials/s; ends up to {late_ms} ms late; activations {dict(causes)}"
             )
 
     def measure_rest(self, duration_s: float = REST_DURATION_S) -> dict[str, float]:
@@ -128,7 +128,9 @@ class FaultBenchmark:
         time.sleep(10)  # The standbys follow.
         self.print_usage(start_time, time.monotonic())
         self.check_delays("kill to picture", (delay + kill_end_time - start_time for delay in delays.values()), 10)
-        self.check_target("further dials for each session", (self.rig.count_dials() - dial_count) / self.session_count, 8)
+        self.check_target(
+            "further dials for each session", (self.rig.count_dials() - dial_count) / self.session_count, 8
+        )
 
     def run_zone_loss(self) -> None:
         victims = self.rig.gateways[1::ZONE_COUNT]
@@ -212,8 +214,8 @@ class FaultBenchmark:
             costs_ms.append(1_000 * self.measure_rest(20)["gateways"] / running_count)
             thread_count = self.rig.count_threads() / running_count
             print(f"    {running_count} idle gateways: {costs_ms[-1]:.1f} ms/s and {thread_count:.0f} threads each")
-            if (needed_count := thread_count * len(self.rig.gateways)) > MAX_THREAD_COUNT:
-                self.check_target("threads that the fleet needs", needed_count, MAX_THREAD_COUNT)
+            if (needed_count := thread_count * len(self.rig.gateways)) > get_max_thread_count():
+                self.check_target("threads that the fleet needs", needed_count, get_max_thread_count())
                 return False
         self.check_target("CPU time of an idle gateway, ms/s", costs_ms[1], REST_CPU_TOLERANCE * costs_ms[0])
         return True
@@ -231,7 +233,10 @@ CASE_NAMES = ["login", *FAULTS, "full", "large"]
 
 
 def run_fleet(
-    size: FleetSize, faults: dict[str, Callable[[FaultBenchmark], None]], options: argparse.Namespace, grows: bool = False
+    size: FleetSize,
+    faults: dict[str, Callable[[FaultBenchmark], None]],
+    options: argparse.Namespace,
+    grows: bool = False,
 ) -> int:
     """Logs the sessions in, and applies the faults in turn. Returns the number of missed targets."""
     print(f"{size.session_count} sessions on {size.gateway_count} gateways of {size.slot_count} slots")
@@ -266,6 +271,7 @@ def main() -> int:
     parser.add_argument("--verbose", action="store_true", help="print the use of the cores over time")
     options = parser.parse_args()
     if os.getpid() != 1:
+        limit_thread_count()
         os.execvp(ISOLATION_PREFIX[0], [*ISOLATION_PREFIX, sys.executable, "-u", *sys.argv])
     FleetRig.configure_network()
     mean_count = -(-options.session_count // options.gateway_count)

@@ -8,9 +8,11 @@ import collections
 import contextlib
 import dataclasses
 import os
+import resource
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -26,13 +28,8 @@ ZONE_COUNT = 3
 # A client holds four descriptors at rest, and a few more while it moves.
 MAX_GROUP_SIZE = 2_000
 SAMPLE_INTERVAL_S = 0.5
-# Leaves the machine's other programs some process ids. RLIMIT_NPROC does not apply to root, so the gateways run as
-# another user, with a capability for the rig's files.
-MAX_THREAD_COUNT = int(Path("/proc/sys/kernel/pid_max").read_text()) * 3 // 4
-GATEWAY_COMMAND_PREFIX = [
-    *("prlimit", f"--nproc={MAX_THREAD_COUNT}"),
-    *("setpriv", "--reuid=54322", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"),
-]
+# RLIMIT_NPROC does not apply to root, so the gateways run as another user, with a capability for the rig's files.
+GATEWAY_COMMAND_PREFIX = ["setpriv", "--reuid=54322", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
 FIREWALL_RULES = """
 table ip rig {
   set silent { type ipv4_addr; }
@@ -56,6 +53,17 @@ class FleetSize:
     slot_count: int  # Of each gateway.
 
 
+def limit_thread_count() -> None:
+    """Leaves a quarter of the machine's process ids to other programs. A new PID namespace hides their number."""
+    limit = min(int(Path("/proc/sys/kernel/pid_max").read_text()) * 3 // 4, get_max_thread_count())
+    resource.setrlimit(resource.RLIMIT_NPROC, (limit, limit))
+
+
+def get_max_thread_count() -> int:
+    limit = resource.getrlimit(resource.RLIMIT_NPROC)[1]
+    return sys.maxsize if limit == resource.RLIM_INFINITY else limit
+
+
 def get_gateway_host(gateway_id: int) -> str:
     return f"10.1.{gateway_id // 250}.{gateway_id % 250 + 1}"
 
@@ -67,13 +75,21 @@ def count_dials(process_id: int) -> int:
     return int(values[names.index("ActiveOpens")])
 
 
+def wait_for_program(process_id: int, name: str) -> None:
+    wait_until(lambda: Path(f"/proc/{process_id}/comm").read_text().strip() == name)
+
+
+def list_threads(gateway: Gateway) -> list[int]:
+    return [int(path.name) for path in Path(f"/proc/{gateway.process.pid}/task").iterdir()] if gateway.process else []
+
+
 class UsageMonitor:
     """Samples the cumulative dials, and the CPU seconds of each kind of process and of the idle cores."""
 
     def __init__(self, count_all_dials: Callable[[], int]) -> None:
         self.count_all_dials = count_all_dials
         self.cpu_times: dict[int, tuple[str, float]] = {}  # By process id, also after its end.
-        self.samples: list[tuple[float, collections.Counter[str]]] = []
+        self.samples: list[tuple[float, dict[str, float]]] = []
         self.stop_event = threading.Event()
         self.take_sample()
         self.thread = threading.Thread(target=self.run_loop)
@@ -94,22 +110,20 @@ class UsageMonitor:
                 if kind and not (kind == "postgres" and self.cpu_times.get(int(fields[1]), ("",))[0] == kind):
                     ticks = sum(map(int, fields[11 : 15 if kind == "postgres" else 13]))
                     self.cpu_times[int(path.parent.name)] = (kind, ticks / tick_rate)
-        totals: collections.Counter[str] = collections.Counter(dials=self.count_all_dials())
+        totals: dict[str, float] = collections.defaultdict(float, dials=self.count_all_dials())
         for kind, cpu_s in self.cpu_times.values():
-            totals[kind] += cpu_s  # type: ignore[assignment]
+            totals[kind] += cpu_s
         core_names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
         for fields in map(str.split, Path("/proc/stat").read_text().splitlines()):
             if fields[0] in core_names:
-                totals["idle"] += int(fields[4]) / tick_rate  # type: ignore[assignment]
-                totals["nice"] += int(fields[2]) / tick_rate  # type: ignore[assignment]
+                totals["idle"] += int(fields[4]) / tick_rate
+                totals["nice"] += int(fields[2]) / tick_rate
         self.samples.append((time.monotonic(), totals))
 
     def get_rates(self, start_time: float, end_time: float) -> dict[str, float]:
         """Returns the increase of each total for each second, between the samples nearest to both times."""
-        (first_time, first), (last_time, last) = (
-            min(self.samples, key=lambda sample, target=target: abs(sample[0] - target))  # type: ignore[misc]
-            for target in (start_time, end_time)
-        )
+        first_time, first = min(self.samples, key=lambda sample: abs(sample[0] - start_time))
+        last_time, last = min(self.samples, key=lambda sample: abs(sample[0] - end_time))
         return collections.defaultdict(
             float, {name: (last[name] - first[name]) / max(last_time - first_time, 1e-9) for name in last}
         )
@@ -153,7 +167,9 @@ class FleetRig:
                 archive=archive.urls[0],
                 max_sessions=self.size.slot_count,
                 uplink_mbps=10 * self.size.slot_count,
-                **{f"{name}_bind": f"{host}:{7400 + index}" for index, name in enumerate(("desktop", "client", "peer"))},
+                **{
+                    f"{name}_bind": f"{host}:{7400 + index}" for index, name in enumerate(("desktop", "client", "peer"))
+                },
             )
             gateway.command_prefix = GATEWAY_COMMAND_PREFIX
 
@@ -169,7 +185,7 @@ class FleetRig:
             wait_until(gateway.is_serving, 120)
 
     def count_threads(self) -> int:
-        return sum(len(os.listdir(f"/proc/{gateway.process.pid}/task")) for gateway in self.gateways if gateway.process)
+        return sum(len(list_threads(gateway)) for gateway in self.gateways)
 
     def signal_gateways(self, gateways: Iterable[Gateway], signal_number: int) -> None:
         for gateway in gateways:
@@ -187,14 +203,16 @@ class FleetRig:
 
     @staticmethod
     def change_silent_set(operation: str, gateways: list[Gateway]) -> None:
-        elements = "element ip rig silent { " + ", ".join(get_gateway_host(item.gateway_id) for item in gateways) + " }\n"
+        elements = (
+            "element ip rig silent { " + ", ".join(get_gateway_host(item.gateway_id) for item in gateways) + " }\n"
+        )
         run_program("nft", "-f", "-", input=f"add {elements}{operation} {elements}")
 
-    def set_gateway_cores(self, cores: Iterable[int]) -> None:
+    def set_gateway_cores(self, cores: list[int]) -> None:
         for gateway in self.gateways:
-            for thread_id in os.listdir(f"/proc/{gateway.process.pid}/task"):
+            for thread_id in list_threads(gateway):
                 with contextlib.suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread_id), cores)
+                    os.sched_setaffinity(thread_id, cores)
 
     def start_sessions(self, login_duration_s: float) -> Callable[[int], float]:
         """Every end knows only gateway 0. Returns the function that gives a session's login time."""
@@ -207,7 +225,9 @@ class FleetRig:
                 f"address add 10.2.{group}.1/24 dev {name}",
             )
             self.cleanup.callback(run_ip, f"link delete {name}", f"netns delete {name}")
-            commands = f"link set uplink up\naddress add 10.2.{group}.2/24 dev uplink\nroute add default via 10.2.{group}.1"
+            commands = (
+                f"link set uplink up\naddress add 10.2.{group}.2/24 dev uplink\nroute add default via 10.2.{group}.1"
+            )
             run_program("ip", "-netns", name, "-batch", "-", input=commands)
         start_time, interval_s = time.monotonic() + 1, login_duration_s / self.size.session_count
         for group in range(group_count):
@@ -222,11 +242,13 @@ class FleetRig:
                     "login-interval-s": interval_s,
                 }
                 command = ["nsenter", f"--net=/run/netns/ends{group}", str(SESSION_PROGRAM)]
-                command += [f"--{name}={value}" for name, value in options.items()] + ["--desktop"] * (role == "desktop")
+                command += [f"--{name}={value}" for name, value in options.items()] + ["--desktop"] * (
+                    role == "desktop"
+                )
                 with (self.directory / f"{role}-{group}.events").open("wb") as output:
                     process = self.cleanup.enter_context(subprocess.Popen(command, stdout=output))
                 self.cleanup.callback(process.kill)
-                wait_until(lambda process=process: Path(f"/proc/{process.pid}/comm").read_text() == "fleet_sessions\n")
+                wait_for_program(process.pid, SESSION_PROGRAM.name)
                 processes.append(process)
         self.cleanup.callback(self.end_processes["client"].clear)
         return lambda session_id: start_time + session_id * interval_s
