@@ -30,8 +30,9 @@ Timestamp GrantPacer::get_grant_time(GrantTicket ticket, Timestamp now) {
 
 /// When many flows are delayed together, a host or a link that they share is slower than the uplink. Keyframes granted
 /// at the full rate would then expire and be asked for again, without end.
-void GrantPacer::adapt_grant_rate(WireRate pacing_rate, bool is_congested) {
-  const double factor = std::pow(is_congested ? 0.75 : 1.2, 1.0 / static_cast<double>(shard_count_));
+void GrantPacer::adapt_grant_rate(WireRate pacing_rate, bool is_congested, std::size_t load_count) {
+  const double factor =
+      std::pow(is_congested ? 0.75 : 1.2, static_cast<double>(load_count) / static_cast<double>(shard_count_));
   const std::scoped_lock lock(mutex_);
   grant_rate_ = std::min(std::max(get_grant_rate() * factor, kMinAdaptedGrantRate), pacing_rate * kMaxGrantFraction);
 }

@@ -22,9 +22,9 @@ class GrantPacer {
   [[nodiscard]] Timestamp get_grant_time(GrantTicket ticket, Timestamp now);
   [[nodiscard]] WireRate get_grant_rate() const { return grant_rate_; }
 
-  /// Each shard calls it when it publishes its demands. `is_congested` is whether the frames of many flows wait
-  /// outside the gateway's queues.
-  void adapt_grant_rate(WireRate pacing_rate, bool is_congested);
+  /// Call it when `load_count` shards have published their demands. `is_congested` is whether the frames of many flows
+  /// wait outside the gateway's queues.
+  void adapt_grant_rate(WireRate pacing_rate, bool is_congested, std::size_t load_count);
 
  private:
   void release_grants(Timestamp now);

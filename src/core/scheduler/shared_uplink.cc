@@ -49,27 +49,46 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
       turn_duration_(std::min(kMaxTurnDuration, kMaxConcurrentTurnDuration / static_cast<int>(shard_count))),
       shares_(config.uplink_rate * UplinkPacer::kPacingFraction),
       grant_pacer_(get_pacing_rate(), shard_count, now),
+      load_slots_(shard_count),
       pacer_(config, compute_max_burst(config.uplink_rate, turn_duration_, shard_count), now),
-      reports_(shard_count),
+      shards_(shard_count),
+      share_time_(now),
       report_time_(now),
       loads_(shard_count),
-      rate_controller_(get_pacing_rate(), now) {}
+      rate_controller_(get_pacing_rate(), now) {
+  publish_status({}, {});
+}
+
+std::unique_lock<std::mutex> SharedUplink::lock_pacer() const {
+  // The lock is held for about 100 ns, and a sleep in the kernel costs a hundred times that.
+  constexpr int kMaxSpinCount = 100;
+  std::unique_lock lock(pacer_mutex_, std::try_to_lock);
+  for (int spin_count = 0; !lock && spin_count < kMaxSpinCount; ++spin_count) static_cast<void>(lock.try_lock());
+  if (!lock) lock.lock();
+  return lock;
+}
 
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
   const WireRate share = std::min(shares_.get_storm_share(1), shares_.get_service_rate(1));
   const WireBytes quantum = std::clamp(share * kQuantumDuration, kMinQuantum, kMaxQuantum);
-  const std::scoped_lock lock(pacer_mutex_);
+  const std::unique_lock lock = lock_pacer();
   const Duration interval = std::max(now - report_time_, 0ns);
   report_time_ += interval;
   sent_ += report.sent;
-  const bool was_busy = std::ranges::any_of(reports_, &ShardReport::has_ready_flow);
-  reports_[shard_index] = report;
+  const bool was_busy = ready_shard_count_ > 0;
+  ShardState& shard = shards_[shard_index];
+  if (shard.has_ready_flow) --ready_shard_count_;
+  // An unchanged state must not invalidate its cache line, which every other shard reads.
+  const ShardState state{report.head_tag, report.max_tag, report.has_ready_flow};
+  if (shard != state) shard = state;
+  if (shard.has_ready_flow) ++ready_shard_count_;
   VirtualTime peer_tag = kNoTag;
   VirtualTime max_tag = kNoTag;
-  for (const ShardReport& other : reports_) {
-    max_tag = std::min(max_tag, std::max(other.max_tag, virtual_time_));
-    if (&other != &reports_[shard_index]) peer_tag = std::min(peer_tag, other.head_tag);
+  for (const ShardState& other : shards_) {
+    max_tag = std::min(max_tag, other.max_tag);
+    if (&other != &shard) peer_tag = std::min(peer_tag, other.head_tag);
   }
+  max_tag = std::max(max_tag, virtual_time_);
 
   if (!has_bulk_flow_)
     virtual_time_ += share.bytes_per_second * to_seconds(interval) * (was_busy ? 1 : kIdleShareRatio);
@@ -80,7 +99,7 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
 
   pacer_.record_cycle(report.scheduled_time, now);
   if (report.sent.count > 0) pacer_.charge_bytes(report.sent, report_time_);
-  pacer_.set_backlogged(std::ranges::any_of(reports_, &ShardReport::has_ready_flow), report_time_);
+  pacer_.set_backlogged(ready_shard_count_ > 0, report_time_);
   // Every flow reads it, so an unchanged value must not invalidate its cache line.
   const Duration recent_debt = pacer_.get_recent_debt(report_time_);
   if (recent_debt != recent_debt_.load(std::memory_order_relaxed)) recent_debt_ = recent_debt;
@@ -95,8 +114,35 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
 }
 
 void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
-  const std::scoped_lock load_lock(load_mutex_);
-  loads_[shard_index] = load;
+  {
+    LoadSlot& slot = load_slots_[shard_index];
+    const std::scoped_lock slot_lock(slot.mutex);
+    slot.load = load;
+    slot.is_new = true;
+  }
+  // A shard without flows may publish no further load.
+  if (load.demands.empty()) {
+    const std::scoped_lock load_lock(load_mutex_);
+    update_shares();
+    return;
+  }
+  std::unique_lock pacer_lock = lock_pacer();
+  const bool is_due = ++load_count_ % std::max<std::size_t>(shards_.size() / 2, 1) == 0 ||
+                      report_time_ >= share_time_ + (kLoadInterval * 3 / 4);
+  pacer_lock.unlock();
+  if (!is_due) return;
+  if (const std::unique_lock load_lock(load_mutex_, std::try_to_lock); load_lock) update_shares();
+}
+
+void SharedUplink::update_shares() {
+  std::size_t new_load_count = 0;
+  for (std::size_t index = 0; index < loads_.size(); ++index) {
+    LoadSlot& slot = load_slots_[index];
+    const std::scoped_lock slot_lock(slot.mutex);
+    if (!std::exchange(slot.is_new, false)) continue;
+    std::swap(slot.load, loads_[index]);
+    ++new_load_count;
+  }
   demands_.clear();
   WireRate offered_rate;
   WireRate deliverable_rate;
@@ -107,23 +153,24 @@ void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
     deliverable_rate = deliverable_rate + shard.deliverable_rate;
     delayed_flow_count += shard.delayed_flow_count;
   }
-  std::unique_lock pacer_lock(pacer_mutex_);
+  std::unique_lock pacer_lock = lock_pacer();
   const auto [now, sent] = std::tuple(report_time_, sent_);
+  share_time_ = now;
   pacer_lock.unlock();
 
   rate_controller_.update_rate(loads_, sent, now);
   const WireRate pacing_rate = rate_controller_.get_rate();
   const WireRate level = kind_ == SchedulerKind::fifo ? pacing_rate : compute_share_per_weight(demands_, pacing_rate);
   shares_.update_shares(demands_, pacing_rate, level);
-  flow_counts_ = count_flows(demands_, level);
   drain_count_ = rate_controller_.get_drain_count();
   offered_rate_ = offered_rate;
-  deliverable_rate_ = deliverable_rate;
   session_start_time_ = rate_controller_.get_cpu_limiter().get_session_start_time();
   batch_policy_ = rate_controller_.get_cpu_limiter().get_batch_policy();
   grant_pacer_.adapt_grant_rate(
-      pacing_rate, delayed_flow_count * 4 > demands_.size() || rate_controller_.get_cpu_limiter().is_congested(now));
-  pacer_lock.lock();
+      pacing_rate, delayed_flow_count * 4 > demands_.size() || rate_controller_.get_cpu_limiter().is_congested(now),
+      new_load_count);
+  publish_status(deliverable_rate, count_flows(demands_, level));
+  pacer_lock = lock_pacer();
   pacer_.set_pacing_rate(pacing_rate, report_time_);
   // Workers that lack CPU time send unevenly, so they catch up as fast as the uplink permits.
   pacer_.raise_repayment_rate(rate_controller_.get_uplink_limit());
@@ -146,26 +193,25 @@ Duration SharedUplink::get_debt_delay(WireRate offered_rate) const {
   return offered_rate * debt > catch_up_size ? debt - catch_up_size / offered_rate : 0ns;
 }
 
-UplinkHealth SharedUplink::get_health() const {
-  const std::scoped_lock lock(load_mutex_);
-  return rate_controller_.get_health();
+void SharedUplink::publish_status(WireRate deliverable_rate, const FlowCounts& flow_counts) {
+  status_.write_value({.pacing_rate = get_pacing_rate(),
+                       .share_per_weight = get_fair_share(1),
+                       .offered_rate = offered_rate_,
+                       .deliverable_rate = deliverable_rate,
+                       .configured_pacing_rate = rate_controller_.get_configured_rate(),
+                       .constraint = rate_controller_.get_constraint(),
+                       .health = rate_controller_.get_health(),
+                       .min_weight = shares_.get_min_weight(),
+                       .flows = flow_counts});
 }
 
 UplinkStatus SharedUplink::get_status() const {
-  const std::scoped_lock load_lock(load_mutex_);
-  const std::scoped_lock pacer_lock(pacer_mutex_);
-  return {.pacing_rate = get_pacing_rate(),
-          .share_per_weight = get_fair_share(1),
-          .offered_rate = offered_rate_,
-          .deliverable_rate = deliverable_rate_,
-          .debt = pacer_.get_debt(report_time_),
-          .forgiven_debt = pacer_.get_forgiven_debt(),
-          .sent = sent_,
-          .configured_pacing_rate = rate_controller_.get_configured_rate(),
-          .constraint = rate_controller_.get_constraint(),
-          .health = rate_controller_.get_health(),
-          .min_weight = shares_.get_min_weight(),
-          .flows = flow_counts_};
+  UplinkStatus status = status_.read_snapshot().value;
+  const std::unique_lock lock = lock_pacer();
+  status.debt = pacer_.get_debt(report_time_);
+  status.forgiven_debt = pacer_.get_forgiven_debt();
+  status.sent = sent_;
+  return status;
 }
 
 }  // namespace vuora

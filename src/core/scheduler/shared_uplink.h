@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "core/base/double_buffer.h"
 #include "core/scheduler/fair_shares.h"
 #include "core/scheduler/grant_pacer.h"
 #include "core/scheduler/pacing_rate_controller.h"
@@ -40,7 +41,8 @@ class SharedUplink {
 
   /// Publishes a shard's progress. A shard calls it before and after each batch.
   [[nodiscard]] SendPermit exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now);
-  /// Replaces a shard's load, and updates the pacing rate, the shares and the pace of grants.
+  /// Replaces a shard's load. About twice in each kLoadInterval, whatever the shard count, the caller also computes the
+  /// pacing rate, the shares and the pace of grants from all loads, and publishes them. No other shard waits for that.
   void set_load(std::size_t shard_index, const ShardLoad& load);
 
   [[nodiscard]] FairShares& get_shares() { return shares_; }
@@ -67,33 +69,56 @@ class SharedUplink {
   [[nodiscard]] Timestamp get_session_start_time() const { return session_start_time_.load(std::memory_order_relaxed); }
   /// See UplinkEstimator::get_drain_count.
   [[nodiscard]] std::uint32_t get_drain_count() const { return drain_count_.load(std::memory_order_relaxed); }
-  [[nodiscard]] UplinkHealth get_health() const;
+  [[nodiscard]] UplinkHealth get_health() const { return status_.read_snapshot().value.health; }
   [[nodiscard]] UplinkStatus get_status() const;
 
  private:
+  /// Passes a shard's load to the thread that computes the shares.
+  struct alignas(kCacheLineSize) LoadSlot {
+    std::mutex mutex;
+    ShardLoad load;
+    bool is_new = false;
+  };
+
+  struct ShardState {
+    VirtualTime head_tag = kNoTag;
+    VirtualTime max_tag = kNoTag;
+    bool has_ready_flow = false;
+
+    bool operator==(const ShardState&) const = default;
+  };
+
+  [[nodiscard]] std::unique_lock<std::mutex> lock_pacer() const;
+  /// These two need `load_mutex_`.
+  void update_shares();
+  void publish_status(WireRate deliverable_rate, const FlowCounts& flow_counts);
+
   SchedulerKind kind_;
   Duration turn_duration_;
   FairShares shares_;
   GrantPacer grant_pacer_;
   std::atomic<WireRate> offered_rate_;
-  std::atomic<WireRate> deliverable_rate_;
   std::atomic<Duration> recent_debt_;
   std::atomic<Timestamp> session_start_time_ = Timestamp::min();
   std::atomic<BatchPolicy> batch_policy_;
   std::atomic<std::uint32_t> drain_count_ = 0;
+  DoubleBuffer<UplinkStatus> status_{};  // Without the pacer's fields.
+  std::vector<LoadSlot> load_slots_;     // By shard.
 
   alignas(64) mutable std::mutex pacer_mutex_;  // Guards the members up to `sent_`.
   UplinkPacer pacer_;
-  std::vector<ShardReport> reports_;  // By shard.
+  std::vector<ShardState> shards_;
+  std::size_t ready_shard_count_ = 0;
+  std::size_t load_count_ = 0;
+  Timestamp share_time_;  // When the shares were last computed.
   VirtualTime virtual_time_ = 0;
   bool has_bulk_flow_ = false;
   Timestamp report_time_;
   WireBytes sent_;
 
-  alignas(64) mutable std::mutex load_mutex_;  // Guards the members below. It is locked before `pacer_mutex_`.
-  std::vector<ShardLoad> loads_;               // By shard.
+  alignas(64) std::mutex load_mutex_;  // Guards the members below. It is locked before `pacer_mutex_`.
+  std::vector<ShardLoad> loads_;       // By shard.
   std::vector<FlowDemand> demands_;
-  FlowCounts flow_counts_;
   PacingRateController rate_controller_;
 };
 

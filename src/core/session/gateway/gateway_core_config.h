@@ -11,7 +11,8 @@ namespace vuora {
 
 class SessionEventSink;
 
-inline constexpr std::size_t kMaxShardCount = 16;
+/// The lab records a shard's index in one byte.
+inline constexpr std::size_t kMaxShardCount = 256;
 
 struct GatewayCoreConfig {
   GatewayId gateway_id = 0;
