@@ -22,6 +22,9 @@ constexpr WireRate kInputRateLimit = WireRate::from_mbps(2'000);
 constexpr std::size_t kChargePerRecord = 25'000;
 constexpr Duration kInputLimitDepth = 500ms;
 
+/// The stream's key moves only once in 65,536 records.
+constexpr unsigned kReadsPerKeyListing = 64;
+
 /// Handling a record takes about as long as decrypting this many bytes.
 constexpr std::size_t kMinRecordCost = 512;
 /// A TLS record with a WebSocket frame has this much framing, and takes as long to handle if it is empty.
@@ -49,7 +52,7 @@ MutableByteView StreamSocket::limit_read_buffer(MutableByteView buffer, Timestam
 }
 
 StreamRead StreamSocket::charge_read(std::size_t record_count, bool is_full, Timestamp now) {
-  records_.list_hot_memory(key_memory_ = {});
+  if (read_count_++ % kReadsPerKeyListing == 0) records_.list_hot_memory(key_memory_ = {});
   if (StreamLayer* layer = records_.get_layer()) {
     record_count = std::max(record_count, layer->take_framing_size() / kFramingSizePerRecord);
   }

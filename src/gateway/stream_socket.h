@@ -62,6 +62,7 @@ class StreamSocket {
   StreamProfile profile_;
   bool has_overflowed_ = false;
   bool is_finishing_ = false;
+  std::uint8_t read_count_ = 0;  // It wraps.
   SocketAddress peer_address_;
   TunnelCongestionControl congestion_control_;
   PrefetchList key_memory_;

@@ -47,7 +47,8 @@ class PrefetchList {
       const std::uintptr_t start = ranges_[index];
       const std::uintptr_t last = start + (start % kCacheLineSize * kCacheLineSize);
       // NOLINTNEXTLINE(performance-no-int-to-ptr)
-      for (auto line = start; line <= last; line += kCacheLineSize) __builtin_prefetch(reinterpret_cast<void*>(line));
+      for (auto line = start; line <= last; line += kCacheLineSize)
+        __builtin_prefetch(reinterpret_cast<void*>(line), 0, 2);
     }
     asm volatile("");
   }

@@ -48,70 +48,113 @@ concept Extensible = T::kIsExtensible;
 template <typename T>
 concept Messages = Variant<T> && std::same_as<boost::mp11::mp_back<T>, UnknownMessage>;
 
+inline constexpr std::size_t kMaxNumberSize = 10;
+
+/// Appends values to a vector, which has spare bytes at its end until the writer is destroyed. A push_back for each
+/// byte would take three times as long.
+class Writer {
+ public:
+  explicit Writer(ByteVector& output) : output_(output), position_(output.data() + output.size()), end_(position_) {}
+  Writer(const Writer&) = delete;
+  Writer& operator=(const Writer&) = delete;
+  ~Writer() { output_.resize(get_offset()); }
+
+  template <typename T>
+  void write_value(const T& value) {
+    if constexpr (std::unsigned_integral<T> || std::is_enum_v<T>) {
+      write_unsigned(static_cast<std::uint64_t>(value));
+    } else if constexpr (std::signed_integral<T>) {
+      const auto wide = static_cast<std::int64_t>(value);
+      write_unsigned((static_cast<std::uint64_t>(wide) << 1) ^ static_cast<std::uint64_t>(wide >> 63));
+    } else if constexpr (std::same_as<T, Duration>) {
+      write_value(value.count());
+    } else if constexpr (TimePoint<T>) {
+      write_value(value.time_since_epoch());
+    } else if constexpr (Rate<T>) {
+      write_value(static_cast<std::int64_t>(value.bytes_per_second));
+    } else if constexpr (Optional<T>) {
+      write_value(value.has_value());
+      if (value) write_value(*value);
+    } else if constexpr (Messages<T>) {
+      write_value(value.index());
+      std::visit([&](const auto& message) { this->write_extensible_struct(message); }, value);
+    } else if constexpr (Extensible<T>) {
+      write_extensible_struct(value);
+    } else if constexpr (Variant<T>) {
+      write_value(value.index());
+      std::visit([&](const auto& alternative) { this->write_value(alternative); }, value);
+    } else if constexpr (Sequence<T>) {
+      write_value(value.size());
+      if constexpr (std::integral<typename T::value_type> && sizeof(typename T::value_type) == 1) {
+        reserve_bytes(value.size());
+        position_ = std::copy_n(value.data(), value.size(), position_);
+      } else {
+        for (const auto& element : value) write_value(element);
+      }
+    } else {
+      boost::pfr::for_each_field(value, [&](const auto& member) { this->write_value(member); });
+    }
+  }
+
+ private:
+  [[nodiscard]] std::size_t get_offset() const { return static_cast<std::size_t>(position_ - output_.data()); }
+
+  void reserve_bytes(std::size_t size) {
+    if (static_cast<std::size_t>(end_ - position_) < size) grow_output(size);
+  }
+
+  [[gnu::noinline]] void grow_output(std::size_t size) {
+    constexpr std::size_t kSpareSize = 192;
+    const std::size_t offset = get_offset();
+    output_.resize(offset + size + kSpareSize);
+    position_ = output_.data() + offset;
+    end_ = output_.data() + output_.size();
+  }
+
+  void write_unsigned(std::uint64_t bits) {
+    reserve_bytes(kMaxNumberSize);
+    std::uint8_t* position = position_;  // A store of a byte may alias the member.
+    for (; bits >= 0x80; bits >>= 7) *position++ = static_cast<std::uint8_t>(bits | 0x80);
+    *position = static_cast<std::uint8_t>(bits);
+    position_ = position + 1;
+  }
+
+  template <typename T>
+  void write_extensible_struct(const T& value) {
+    write_unsigned(0);
+    const std::size_t start_offset = get_offset();
+    std::size_t end_offset = start_offset;
+    boost::pfr::for_each_field(value, [&]<typename Member>(const Member& member) {
+      this->write_value(member);
+      if constexpr (Optional<Member>) {
+        if (!member) return;
+      }
+      end_offset = get_offset();
+    });
+    write_size_prefix(start_offset, end_offset - start_offset);
+  }
+
+  /// Replaces the byte before `start_offset` with `size`, and ends the output after that many bytes.
+  void write_size_prefix(std::size_t start_offset, std::size_t size) {
+    position_ = output_.data() + start_offset + size;
+    output_[start_offset - 1] = static_cast<std::uint8_t>(size < 0x80 ? size : size | 0x80);
+    if (size < 0x80) return;
+    write_unsigned(size >> 7);
+    std::uint8_t* const start = output_.data() + start_offset;
+    std::rotate(start, start + size, position_);
+  }
+
+  ByteVector& output_;
+  std::uint8_t* position_;
+  std::uint8_t* end_;
+};
+
 }  // namespace codec_detail
 
 /// Appends the encoding of `value` to `output`.
 template <typename T>
-void encode_value(const T& value, ByteVector& output);
-
-template <typename T>
-void encode_extensible_struct(const T& value, ByteVector& output) {
-  output.push_back(0);
-  const std::size_t start_offset = output.size();
-  std::size_t end_offset = start_offset;
-  boost::pfr::for_each_field(value, [&]<typename Member>(const Member& member) {
-    encode_value(member, output);
-    if constexpr (codec_detail::Optional<Member>) {
-      if (!member) return;
-    }
-    end_offset = output.size();
-  });
-  output.resize(end_offset);
-  const std::size_t size = end_offset - start_offset;
-  output[start_offset - 1] = static_cast<std::uint8_t>(size);
-  if (size < 0x80) return;
-  output[start_offset - 1] |= 0x80;
-  ByteVector high_bits;
-  encode_value(size >> 7, high_bits);
-  output.insert(output.begin() + static_cast<std::ptrdiff_t>(start_offset), high_bits.begin(), high_bits.end());
-}
-
-template <typename T>
 void encode_value(const T& value, ByteVector& output) {
-  if constexpr (std::unsigned_integral<T> || std::is_enum_v<T>) {
-    auto bits = static_cast<std::uint64_t>(value);
-    for (; bits >= 0x80; bits >>= 7) output.push_back(static_cast<std::uint8_t>(bits | 0x80));
-    output.push_back(static_cast<std::uint8_t>(bits));
-  } else if constexpr (std::signed_integral<T>) {
-    const auto wide = static_cast<std::int64_t>(value);
-    encode_value((static_cast<std::uint64_t>(wide) << 1) ^ static_cast<std::uint64_t>(wide >> 63), output);
-  } else if constexpr (std::same_as<T, Duration>) {
-    encode_value(value.count(), output);
-  } else if constexpr (codec_detail::TimePoint<T>) {
-    encode_value(value.time_since_epoch(), output);
-  } else if constexpr (codec_detail::Rate<T>) {
-    encode_value(static_cast<std::int64_t>(value.bytes_per_second), output);
-  } else if constexpr (codec_detail::Optional<T>) {
-    encode_value(value.has_value(), output);
-    if (value) encode_value(*value, output);
-  } else if constexpr (codec_detail::Messages<T>) {
-    encode_value(value.index(), output);
-    std::visit([&](const auto& message) { encode_extensible_struct(message, output); }, value);
-  } else if constexpr (codec_detail::Extensible<T>) {
-    encode_extensible_struct(value, output);
-  } else if constexpr (codec_detail::Variant<T>) {
-    encode_value(value.index(), output);
-    std::visit([&](const auto& alternative) { encode_value(alternative, output); }, value);
-  } else if constexpr (codec_detail::Sequence<T>) {
-    encode_value(value.size(), output);
-    if constexpr (std::integral<typename T::value_type> && sizeof(typename T::value_type) == 1) {
-      output.insert(output.end(), value.begin(), value.end());
-    } else {
-      for (const auto& element : value) encode_value(element, output);
-    }
-  } else {
-    boost::pfr::for_each_field(value, [&](const auto& member) { encode_value(member, output); });
-  }
+  codec_detail::Writer(output).write_value(value);
 }
 
 /// Reads values from untrusted bytes. A decoded ByteView points into the input.
@@ -138,13 +181,15 @@ class Decoder {
  private:
   std::uint64_t read_unsigned(std::uint64_t maximum) {
     std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64 && !input_.empty(); shift += 7) {
-      const std::uint64_t byte = input_.front();
-      input_ = input_.subspan(1);
-      value |= (byte & 0x7f) << shift;
+    const ByteView input = input_.first(std::min(input_.size(), codec_detail::kMaxNumberSize));
+    for (std::size_t index = 0; index < input.size(); ++index) {
+      value |= std::uint64_t{input[index] & 0x7fU} << (7 * index);
+      if (input[index] >= 0x80) continue;
       if (value > maximum) break;
-      if (byte < 0x80) return value;
+      input_ = input_.subspan(index + 1);
+      return value;
     }
+    input_ = {};
     failed_ = true;
     return 0;
   }

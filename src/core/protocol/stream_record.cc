@@ -58,7 +58,9 @@ ByteView take_bytes(ByteView& input, std::size_t max_size) {
 template <typename Field>
 bool fill_field(Field& field, ByteView& input) {
   const ByteView bytes = take_bytes(input, field.capacity() - field.size());
-  std::ranges::copy(bytes, std::back_inserter(field));
+  const std::size_t offset = field.size();
+  field.resize(offset + bytes.size(), boost::container::default_init);
+  std::copy_n(bytes.data(), bytes.size(), field.data() + offset);
   return field.size() == field.capacity();
 }
 

@@ -64,7 +64,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] EncoderControl& get_encoder() { return encoder_; }
   void list_hot_memory(SessionMemory& memory) const {
     memory.visit.add_range(this, sizeof(*this) - sizeof(ReferenceTracker) + sizeof(FrameIndex));
-    queue_.list_hot_memory(memory.send);
+    queue_.list_hot_memory(memory.visit);
   }
 
  private:
