@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <span>
 
 #include "core/base/prefetch.h"
 
@@ -24,11 +25,13 @@ class DoubleBuffer {
     std::uint64_t tag = 0;
   };
 
-  void write_value(const Value& value) {
+  /// The bytes of the value beyond its first `size` become unspecified.
+  void write_value(const Value& value, std::size_t size = sizeof(Value)) {
     const std::uint64_t sequence = get_sequence(std::memory_order_relaxed) + 1;
     const auto* source = reinterpret_cast<const std::uint8_t*>(&value);
-#pragma GCC unroll 64
-    for (std::atomic<std::uint64_t>& target : buffers_[sequence % 2]) {
+    const std::size_t word_count = (size + sizeof(std::uint64_t) - 1) / sizeof(std::uint64_t);
+#pragma GCC unroll 16
+    for (std::atomic<std::uint64_t>& target : std::span(buffers_[sequence % 2]).first(word_count)) {
       std::uint64_t word = 0;
       std::memcpy(&word, source, sizeof(word));
       source += sizeof(word);

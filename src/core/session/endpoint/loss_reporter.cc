@@ -25,11 +25,11 @@ void LossReporter::queue_loss(FrameIndex index, LossReason reason) {
 }
 
 void LossReporter::record_loss(const LossNotice& notice) {
-  for (std::set<FrameIndex>* indexes : {&retired_indexes_, &sent_indexes_}) {
-    for (auto index = indexes->lower_bound(notice.first_index);
-         index != indexes->end() && *index < notice.get_end_index(); index = indexes->erase(index)) {
-      queue_loss(*index, notice.reason);
-    }
+  for (IndexSet* indexes : {&retired_indexes_, &sent_indexes_}) {
+    const auto first = indexes->lower_bound(notice.first_index);
+    auto end = first;
+    for (; end != indexes->end() && *end < notice.get_end_index(); ++end) queue_loss(*end, notice.reason);
+    indexes->erase(first, end);
   }
 }
 
@@ -56,15 +56,15 @@ void LossReporter::mark_interrupted() {
   if (!sent_indexes_.empty()) interrupted_end_index_ = *sent_indexes_.rbegin() + 1;
 }
 
-std::set<FrameIndex> LossReporter::take_unconfirmed_indexes() {
+LossReporter::IndexSet LossReporter::take_unconfirmed_indexes() {
   const auto first = sent_indexes_.lower_bound(confirmed_index_);
-  std::set<FrameIndex> indexes(first, sent_indexes_.end());
+  IndexSet indexes(first, sent_indexes_.end());
   sent_indexes_.erase(first, sent_indexes_.end());
   return indexes;
 }
 
 void LossReporter::retire_client(std::uint64_t client_id, Timestamp now) {
-  std::set<FrameIndex> indexes = take_unconfirmed_indexes();
+  IndexSet indexes = take_unconfirmed_indexes();
   if (indexes.empty()) return;
   abandon_retired_frames();
   retired_indexes_ = std::move(indexes);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <boost/container/flat_set.hpp>
 
 #include "core/session/endpoint/desktop_session.h"
 
@@ -40,15 +40,17 @@ class LossReporter {
   [[nodiscard]] const EnumArray<LossReason, std::uint64_t>& get_counts() const { return counts_; }
 
  private:
+  using IndexSet = boost::container::flat_set<FrameIndex>;
+
   void accept_disputed_losses();
   void abandon_retired_frames();
-  [[nodiscard]] std::set<FrameIndex> take_unconfirmed_indexes();
+  [[nodiscard]] IndexSet take_unconfirmed_indexes();
 
   DesktopObserver& observer_;
-  std::set<FrameIndex> sent_indexes_;
+  IndexSet sent_indexes_;
   FrameIndex confirmed_index_ = 0;
   FrameIndex interrupted_end_index_ = 0;
-  std::set<FrameIndex> retired_indexes_;  // Those that the retired client has not confirmed.
+  IndexSet retired_indexes_;  // Those that the retired client has not confirmed.
   std::uint64_t retired_client_id_ = 0;
   Timestamp retired_deadline_ = kNever;
   std::vector<LossNotice> disputed_notices_;

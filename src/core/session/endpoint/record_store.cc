@@ -1,9 +1,8 @@
 #include "core/session/endpoint/record_store.h"
 
-#include <boost/crc.hpp>
-
 #include "core/base/double_buffer.h"
 #include "core/base/overloaded.h"
+#include "core/session/endpoint/checksum.h"
 
 namespace vuora {
 namespace {
@@ -15,10 +14,7 @@ struct EncodedRecord {
   std::array<std::uint8_t, 592> bytes{};
 
   [[nodiscard]] std::uint32_t compute_checksum(std::uint8_t format_version) const {
-    boost::crc_32_type crc;
-    crc.process_byte(format_version);
-    crc.process_bytes(bytes.data(), size);
-    return crc.checksum();
+    return extend_checksum(extend_checksum(0, &format_version, sizeof(format_version)), bytes.data(), size);
   }
 
   [[nodiscard]] std::optional<EndpointRecord> decode_record() const {
@@ -78,9 +74,9 @@ void RecordStore::save_record(const EndpointRecord& record) {
     free_slots_.pop_back();
   }
   EncodedRecord encoded{.size = static_cast<std::uint32_t>(bytes.size())};
-  std::ranges::copy(bytes, encoded.bytes.begin());
+  std::copy_n(bytes.data(), bytes.size(), encoded.bytes.data());
   encoded.checksum = encoded.compute_checksum(kRecordFormatVersion);
-  used->slot->write_value(encoded);
+  used->slot->write_value(encoded, offsetof(EncodedRecord, bytes) + bytes.size());
 }
 
 void RecordStore::erase_record(const EndpointRecord& record) {

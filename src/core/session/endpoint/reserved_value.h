@@ -1,9 +1,9 @@
 #pragma once
 
-#include <boost/crc.hpp>
 #include <cstring>
 #include <optional>
 
+#include "core/session/endpoint/checksum.h"
 #include "core/session/endpoint/record_store.h"
 
 // One value in the last bytes of a RecordStore's region, which no record uses. A `Value` has no padding, and has the
@@ -17,10 +17,7 @@ template <typename Value>
 [[nodiscard]] std::uint32_t compute_reserved_checksum(SessionId session_id, Value value) {
   static_assert(sizeof(Value) <= RecordStore::kReservedSize && std::has_unique_object_representations_v<Value>);
   value.checksum = 0;
-  boost::crc_32_type crc;
-  crc.process_bytes(&session_id, sizeof(session_id));
-  crc.process_bytes(&value, sizeof(value));
-  return crc.checksum();
+  return extend_checksum(extend_checksum(0, &session_id, sizeof(session_id)), &value, sizeof(value));
 }
 
 /// Returns the value of `session_id`, if `region` is not null and has an intact one of the current format.
