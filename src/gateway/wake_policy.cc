@@ -12,6 +12,8 @@ constexpr Duration kMaxWakeInterval = 600us;
 /// Without heavy streams, a frame waits for no other, so it can wait this many times longer for its thread.
 constexpr int kLightLoadFactor = 3;
 constexpr Duration kHeavyInputLifetime = 2s;
+/// About 100 sessions. Fewer cost so little CPU time that their delay matters more.
+constexpr double kMinLightTickEventsPerSecond = 6'000;
 
 Duration compute_wake_interval(std::size_t thread_count) {
   return std::min(kWakeIntervalPerThread * static_cast<int>(thread_count), kMaxWakeInterval);
@@ -27,6 +29,7 @@ WakePolicy::WakePolicy(std::size_t worker_count)
 
 void WakePolicy::count_events(EventCounts counts) {
   has_heavy_input_ = has_heavy_input_ || counts.has_heavy_input;
+  is_pacing_ = is_pacing_ || counts.is_pacing;
   urgent_input_.count_events(counts.urgent);
   timers_.count_events(counts.get_total());
   deferrable_input_.count_events(counts.get_total());
@@ -40,10 +43,15 @@ WakeLimits WakePolicy::compute_limits(std::size_t thread_count, Timestamp wake_t
   urgent_input_.set_max_interval(max_interval);
   timers_.set_max_interval(max_interval);
   const Duration urgent_interval = urgent_input_.update_interval(wake_time);
-  return {.urgent_input = wake_time + urgent_interval,
-          .timer = wake_time + timers_.update_interval(wake_time),
-          .deferrable_input = wake_time + deferrable_input_.update_interval(wake_time),
-          .expects_input = urgent_interval == max_interval};
+  const WakeLimits limits{.urgent_input = wake_time + urgent_interval,
+                          .timer = wake_time + timers_.update_interval(wake_time),
+                          .deferrable_input = wake_time + deferrable_input_.update_interval(wake_time),
+                          .expects_input = urgent_interval == max_interval};
+  has_light_load_ =
+      wake_time >= heavy_input_end_time_ && urgent_input_.get_events_per_second() >= kMinLightTickEventsPerSecond;
+  const Timestamp tick_time = wake_time + kLightTickInterval;
+  return !std::exchange(is_pacing_, false) && has_light_load_ ? WakeLimits{tick_time, tick_time, tick_time, true}
+                                                              : limits;
 }
 
 }  // namespace vuora

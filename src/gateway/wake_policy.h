@@ -9,6 +9,7 @@ struct EventCounts {
   std::size_t urgent = 0;
   std::size_t deferrable = 0;
   bool has_heavy_input = false;  // A high-rate stream was read.
+  bool is_pacing = false;        // See GatewayShard::is_pacing.
 
   [[nodiscard]] std::size_t get_total() const { return urgent + deferrable; }
 };
@@ -25,16 +26,22 @@ struct WakeLimits {
 class WakePolicy {
  public:
   static constexpr Duration kMaxDeferral = 1ms;
+  /// The fixed interval of a busy thread whose frames all leave at once; see journal/frame-cost.md.
+  static constexpr Duration kLightTickInterval = 2ms;
 
   explicit WakePolicy(std::size_t worker_count);
 
   void count_events(EventCounts counts);
   /// Returns the limits for the wait after a round that started at `wake_time`, while `thread_count` threads run.
   [[nodiscard]] WakeLimits compute_limits(std::size_t thread_count, Timestamp wake_time);
+  /// Returns the longest interval between two rounds under the latest limits, if input is pending.
+  [[nodiscard]] Duration get_max_interval() const { return has_light_load_ ? kLightTickInterval : kMaxDeferral; }
 
  private:
   std::size_t worker_count_;
   bool has_heavy_input_ = false;  // Since the last compute_limits.
+  bool is_pacing_ = false;        // The same.
+  bool has_light_load_ = false;
   Timestamp heavy_input_end_time_;
   WakeModerator urgent_input_;
   WakeModerator timers_;

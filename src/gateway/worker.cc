@@ -91,18 +91,21 @@ EventCounts Worker::run_iteration() {
   has_input_ = has_unread_datagrams_ = false;
   const bool has_paused = now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge;
   EventCounts counts{.urgent = handle_events(urgent_epoll_)};
-  if (has_input_) {
-    if (has_paused) counts.deferrable = handle_events(deferrable_epoll_);
+  // Light frames leave before any heavy stream is read. Without such streams, one cycle handles all input.
+  const bool sends_early = has_input_ && heavy_stream_count_ > 0;
+  if (!sends_early || has_paused) counts.deferrable = handle_events(deferrable_epoll_);
+  if (sends_early) {
     read_streams(StreamClass::light);
     static_cast<void>(shard_.run_cycle(get_monotonic_time()));
+    counts.deferrable += handle_events(deferrable_epoll_);
   }
-  counts.deferrable += handle_events(deferrable_epoll_);
   now = get_monotonic_time();
+  counts.is_pacing = shard_.is_pacing(now);
   if (!has_input_ && now < wake_time_) return counts;
   while (!paused_streams_.empty() && paused_streams_.top().key <= now) {
     schedule_read(*streams_[paused_streams_.pop()], now);
   }
-  if (counts.urgent == 0) read_streams(StreamClass::light);
+  if (!sends_early) read_streams(StreamClass::light);
   read_streams(StreamClass::heavy);
   counts.has_heavy_input = std::exchange(has_heavy_input_, false);
   now = get_monotonic_time();
@@ -111,6 +114,7 @@ EventCounts Worker::run_iteration() {
     wake_time_ = shard_.run_cycle(now);
     now = get_monotonic_time();
   } while (shard_.has_ready_turn() && now < slice_end_time);
+  counts.is_pacing = shard_.is_pacing(now);
   flush_streams(now);
   if (flood_filter_.is_update_due(now)) update_flood_filter(now);
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
@@ -222,6 +226,7 @@ void Worker::update_epoll(Stream& stream) {
   if (stream.is_deferrable == is_heavy) return;
   get_epoll(stream).change_interest(EPOLL_CTL_DEL, stream.socket.get_descriptor(), 0);
   stream.is_deferrable = is_heavy;
+  heavy_stream_count_ += is_heavy ? 1 : -1;
   get_epoll(stream).change_interest(EPOLL_CTL_ADD, stream.socket.get_descriptor(), kStreamEvents);
 }
 
@@ -283,6 +288,7 @@ void Worker::flush_streams(Timestamp now) {
 void Worker::remove_stream(Stream& stream, Timestamp now) {
   if (!stream.socket.is_finishing()) shard_.handle_stream_closed(stream.id, now);
   wake_time_ = now;
+  if (stream.is_deferrable) --heavy_stream_count_;
   readable_streams_.remove_stream(stream.socket.get_descriptor());
   paused_streams_.erase(stream.socket.get_descriptor());
   streams_[stream.socket.get_descriptor()].reset();

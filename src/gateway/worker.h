@@ -114,6 +114,7 @@ class Worker final : private GatewayIo {
 
   std::vector<std::unique_ptr<Stream>> streams_;  // By descriptor.
   std::uint32_t stream_serial_ = 0;
+  int heavy_stream_count_ = 0;
   IngestQueue readable_streams_;            // By descriptor.
   IndexedQueue<Timestamp> paused_streams_;  // Readable, but over their input rate limit.
   std::vector<StreamId> unflushed_stream_ids_;

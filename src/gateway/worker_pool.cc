@@ -2,7 +2,8 @@
 
 #include <poll.h>
 
-#include <bit>
+#include <boost/container/small_vector.hpp>
+#include <numeric>
 
 #include "gateway/starvation_detector.h"
 #include "platform/io/clock.h"
@@ -12,13 +13,11 @@
 namespace vuora {
 namespace {
 
-/// Any active thread runs a worker that has not run for this long, because its own thread may be waiting for a core.
-constexpr Duration kTakeoverDelay = WakePolicy::kMaxDeferral + 300us;
+/// Another thread runs a worker that is overdue by this time, because its own thread may be waiting for a core.
+constexpr Duration kTakeoverDelay = 300us;
 /// The same for a thread that has work left. Without it, busy threads would keep moving workers between their caches.
-constexpr Duration kBusyTakeoverDelay = 3ms;
+constexpr Duration kBusyTakeoverDelay = 2ms;
 constexpr Duration kStarvationProbeInterval = 250ms;
-
-static_assert(kMaxShardCount <= 64, "usable_thread_mask_ needs a bit for each thread");
 
 /// Blocks until `wake_time`, `thread_event` or input for `workers`, as far as `limits` permit.
 void wait_for_input(std::span<Worker* const> workers, EventCounter& thread_event, Timestamp wake_time,
@@ -29,8 +28,7 @@ void wait_for_input(std::span<Worker* const> workers, EventCounter& thread_event
   const Timestamp now = get_monotonic_time();
   if (wake_time <= now) return;
   const bool is_deferring = now < limits.deferrable_input;
-  boost::container::static_vector<pollfd, 1 + (2 * kMaxShardCount)> requests{
-      {.fd = thread_event.get_descriptor(), .events = POLLIN}};
+  boost::container::small_vector<pollfd, 32> requests{{.fd = thread_event.get_descriptor(), .events = POLLIN}};
   for (const Worker* const worker : workers) {
     requests.push_back({.fd = worker->get_urgent_descriptor(), .events = POLLIN});
     if (!is_deferring) requests.push_back({.fd = worker->get_deferrable_descriptor(), .events = POLLIN});
@@ -47,8 +45,9 @@ WorkerPool::WorkerPool(std::vector<std::unique_ptr<Worker>> workers)
     : workers_(std::move(workers)),
       run_states_(workers_.size()),
       controller_(workers_.size(), get_monotonic_time(), count_available_cores()),
-      usable_thread_mask_(UINT64_MAX >> (64 - workers_.size())),
+      usable_thread_indexes_(workers_.size()),
       thread_events_(workers_.size()) {
+  std::iota(usable_thread_indexes_.begin(), usable_thread_indexes_.end(), 0);
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     threads_.emplace_back([this, index] { run_thread(index); });
   }
@@ -62,62 +61,68 @@ WorkerPool::~WorkerPool() {
 }
 
 void WorkerPool::wake_threads() {
+  ++assignment_version_;
   for (EventCounter& event : thread_events_) event.signal_event();
 }
 
-std::size_t WorkerPool::get_owner_index(std::size_t worker_index) const {
-  std::uint64_t mask = usable_thread_mask_;
-  const std::size_t active_count = std::min<std::size_t>(controller_.get_thread_count(), std::popcount(mask));
-  for (std::size_t rank = worker_index % active_count; rank > 0; --rank) mask &= mask - 1;
-  return std::countr_zero(mask);
+void WorkerPool::update_assignments(ThreadState& thread) {
+  const std::uint64_t version = assignment_version_;
+  if (std::exchange(thread.assignment_version, version) == version) return;
+  const std::scoped_lock lock(usable_thread_mutex_);
+  const std::size_t active_count = std::min(controller_.get_thread_count(), usable_thread_indexes_.size());
+  thread.assignments =
+      assign_workers(workers_.size(), std::span(usable_thread_indexes_).first(active_count), thread.thread_index);
 }
 
 void WorkerPool::suspend_starved_thread(std::size_t thread_index) {
-  const std::uint64_t thread_bit = std::uint64_t{1} << thread_index;
-  std::uint64_t mask = usable_thread_mask_;
-  do {
-    if (mask == thread_bit) return;
-  } while (!usable_thread_mask_.compare_exchange_weak(mask, mask & ~thread_bit));
+  std::unique_lock lock(usable_thread_mutex_);
+  if (usable_thread_indexes_.size() == 1) return;
+  std::erase(usable_thread_indexes_, thread_index);
+  lock.unlock();
   wake_threads();
   while (!is_stopping_ && !probe_core_share()) std::this_thread::sleep_for(kStarvationProbeInterval);
-  usable_thread_mask_ |= thread_bit;
+  lock.lock();
+  usable_thread_indexes_.insert(std::ranges::lower_bound(usable_thread_indexes_, thread_index), thread_index);
+  lock.unlock();
   wake_threads();
 }
 
-WorkerPool::Round WorkerPool::run_workers(std::size_t thread_index, WakePolicy& policy, Duration takeover_delay,
-                                          Timestamp now) {
-  Round round;
-  for (std::size_t index = 0; index < workers_.size(); ++index) {
+void WorkerPool::run_workers(ThreadState& thread, Duration takeover_delay, Timestamp now) {
+  update_assignments(thread);
+  thread.round.owned_workers.clear();
+  thread.round.wake_time = kNever;
+  for (const auto [index, owner_index] : thread.assignments) {
     RunState& state = run_states_[index];
-    const bool is_overdue = now - state.end_time.load(std::memory_order_relaxed) > takeover_delay;
-    if ((get_owner_index(index) != thread_index && !is_overdue) || state.is_running.test_and_set()) continue;
-    policy.count_events(workers_[index]->run_iteration());
+    const bool is_owner = owner_index == thread.thread_index;
+    const bool is_due = is_owner || now - state.due_time.load(std::memory_order_relaxed) > takeover_delay;
+    if (!is_due || state.is_running.test_and_set()) continue;
+    thread.policy.count_events(workers_[index]->run_iteration());
     const Timestamp wake_time = workers_[index]->get_wake_time();
-    state.end_time.store(get_monotonic_time(), std::memory_order_relaxed);
+    state.due_time.store(get_monotonic_time() + thread.policy.get_max_interval(), std::memory_order_relaxed);
     state.is_running.clear();
-    if (const std::size_t owner_index = get_owner_index(index); owner_index != thread_index) {
+    if (assignment_version_ != thread.assignment_version) {
+      for (EventCounter& event : thread_events_) event.signal_event();  // A new owner may have skipped the worker.
+    } else if (!is_owner) {
       thread_events_[owner_index].signal_event();  // Its wake time is outdated, or it has skipped the worker.
-    } else {
-      round.owned_workers.push_back(workers_[index].get());
-      round.wake_time = std::min(round.wake_time, wake_time);
     }
+    if (!is_owner) continue;
+    thread.round.owned_workers.push_back(workers_[index].get());
+    thread.round.wake_time = std::min(thread.round.wake_time, wake_time);
   }
-  return round;
 }
 
 void WorkerPool::run_thread(std::size_t thread_index) {
   set_thread_name("vuora-worker");
   minimize_timer_slack();
-  WakePolicy policy(workers_.size());
+  ThreadState thread{.thread_index = thread_index, .policy = WakePolicy(workers_.size())};
   Timestamp report_time = get_monotonic_time();
   Duration busy_duration{};
   StarvationDetector starvation;
   bool has_work_left = false;
   while (!is_stopping_) {
     const Timestamp start_time = get_monotonic_time();
-    const Round round =
-        run_workers(thread_index, policy, has_work_left ? kBusyTakeoverDelay : kTakeoverDelay, start_time);
-    has_work_left = round.wake_time == Worker::kNoWait;
+    run_workers(thread, has_work_left ? kBusyTakeoverDelay : kTakeoverDelay, start_time);
+    has_work_left = thread.round.wake_time == Worker::kNoWait;
     const Timestamp now = get_monotonic_time();
     busy_duration += now - start_time;
     if (now - report_time >= ThreadCountController::kReportInterval) {
@@ -129,8 +134,8 @@ void WorkerPool::run_thread(std::size_t thread_index) {
       }
     }
     if (has_work_left) continue;
-    wait_for_input({round.owned_workers.data(), round.owned_workers.size()}, thread_events_[thread_index],
-                   round.wake_time, policy.compute_limits(controller_.get_thread_count(), start_time));
+    wait_for_input(thread.round.owned_workers, thread_events_[thread_index], thread.round.wake_time,
+                   thread.policy.compute_limits(controller_.get_thread_count(), start_time));
   }
 }
 

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
+#include <mutex>
 #include <thread>
 
 #include "gateway/thread_count_controller.h"
 #include "gateway/worker.h"
+#include "gateway/worker_assignment.h"
 
 namespace vuora {
 
@@ -20,27 +21,40 @@ class WorkerPool {
  private:
   struct alignas(64) RunState {
     std::atomic_flag is_running;
-    std::atomic<Timestamp> end_time;  // Of the worker's last iteration.
+    std::atomic<Timestamp> due_time;  // When the worker's next iteration will have started, unless its thread is late.
   };
 
   struct Round {
-    boost::container::static_vector<Worker*, kMaxShardCount> owned_workers;
+    std::vector<Worker*> owned_workers;
     Timestamp wake_time = kNever;  // The earliest of `owned_workers`.
   };
 
-  /// Returns the index of the thread that waits for the worker's input and timers.
-  [[nodiscard]] std::size_t get_owner_index(std::size_t worker_index) const;
+  /// The state of one thread, which no other reads.
+  struct ThreadState {
+    std::size_t thread_index = 0;
+    WakePolicy policy;
+    std::vector<WorkerAssignment> assignments;
+    std::uint64_t assignment_version = 0;
+    Round round;
+  };
+
+  /// Reads the thread's assignments again if they have changed.
+  void update_assignments(ThreadState& thread);
   /// Leaves the workers to the other threads until this one gets enough of a core again. The last thread keeps them.
   void suspend_starved_thread(std::size_t thread_index);
+  /// Makes every thread wake and read its assignments again.
   void wake_threads();
   void run_thread(std::size_t thread_index);
-  /// Runs one iteration of each worker that the thread owns or that is overdue, unless another thread is running it.
-  [[nodiscard]] Round run_workers(std::size_t thread_index, WakePolicy& policy, Duration takeover_delay, Timestamp now);
+  /// Runs one iteration of each assigned worker that the thread owns or that is overdue by `takeover_delay`, unless
+  /// another thread is running it. Sets `thread.round`.
+  void run_workers(ThreadState& thread, Duration takeover_delay, Timestamp now);
 
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<RunState> run_states_;  // By worker.
   ThreadCountController controller_;
-  std::atomic<std::uint64_t> usable_thread_mask_;  // A bit for each thread that is not suspended. It is never 0.
+  std::atomic<std::uint64_t> assignment_version_ = 1;
+  std::mutex usable_thread_mutex_;
+  std::vector<std::size_t> usable_thread_indexes_;  // Those that are not suspended, in order. It is never empty.
   std::atomic<bool> is_stopping_ = false;
   std::vector<EventCounter> thread_events_;
   std::vector<std::jthread> threads_;

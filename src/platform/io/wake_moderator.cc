@@ -12,10 +12,10 @@ Duration WakeModerator::update_interval(Timestamp now) {
   constexpr Duration kRateWindow = 50ms;
   constexpr double kMinEventsPerWake = 1.6;  // With fewer, the sleep costs more than the wake-ups that it saves.
   if (now - window_start_time_ >= kRateWindow) {
-    const double events_per_second = static_cast<double>(std::exchange(window_event_count_, 0)) /
-                                     to_seconds(now - std::exchange(window_start_time_, now));
+    events_per_second_ = static_cast<double>(std::exchange(window_event_count_, 0)) /
+                         to_seconds(now - std::exchange(window_start_time_, now));
     const double load =
-        std::clamp((2 * events_per_second * to_seconds(max_interval_) / kMinEventsPerWake) - 1, 0.0, 1.0);
+        std::clamp((2 * events_per_second_ * to_seconds(max_interval_) / kMinEventsPerWake) - 1, 0.0, 1.0);
     min_interval_ = std::chrono::round<Duration>(max_interval_ * load);
   }
   return std::min(min_interval_, max_interval_);

@@ -14,10 +14,13 @@ class WakeModerator {
   void count_events(std::size_t event_count) { window_event_count_ += event_count; }
   /// Returns the minimum interval between wake-ups. It rises from zero to `max_interval` with the event rate.
   [[nodiscard]] Duration update_interval(Timestamp now);
+  /// Returns the event rate as of the last update_interval.
+  [[nodiscard]] double get_events_per_second() const { return events_per_second_; }
 
  private:
   Duration max_interval_;
   Duration min_interval_{};
+  double events_per_second_ = 0;
   Timestamp window_start_time_;
   std::size_t window_event_count_ = 0;
 };

@@ -37,7 +37,19 @@ TEST(WakePolicyTest, BoundsTheDelayOfFrequentUrgentInput) {
 }
 
 TEST(WakePolicyTest, WaitsLongerWithoutHeavyInput) {
-  EXPECT_EQ(compute_limits_after({.urgent = 100'000}).urgent_input, kWakeTime + WakePolicy::kMaxDeferral);
+  EXPECT_EQ(compute_limits_after({.urgent = 3'000}).urgent_input, kWakeTime + WakePolicy::kMaxDeferral);
+}
+
+TEST(WakePolicyTest, RunsManyLightSessionsOnAFixedTick) {
+  const WakeLimits limits = compute_limits_after({.urgent = 100'000});
+  EXPECT_EQ(limits.urgent_input, kWakeTime + WakePolicy::kLightTickInterval);
+  EXPECT_TRUE(limits.expects_input);
+}
+
+TEST(WakePolicyTest, ShortensTheTickWhileAPacerHoldsAFrame) {
+  const WakeLimits limits = compute_limits_after({.urgent = 100'000, .is_pacing = true});
+  EXPECT_EQ(limits.urgent_input, kWakeTime + WakePolicy::kMaxDeferral);
+  EXPECT_EQ(limits.timer, kWakeTime + WakePolicy::kMaxDeferral);
 }
 
 }  // namespace

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kBatchBufferSize = 3 * kMaxBurstSize;
 constexpr Duration kPrefetchListLifetime = 500ms;
 constexpr Duration kTraceInterval = 10ms;
+/// Covers the pause between two bursts of a frame.
+constexpr Duration kPacingHoldDuration = 5ms;
 
 /// For one session. Each client connection costs a ledger slot and a stored record. Redialling ends stay well below it.
 constexpr int kMaxConnectionsPerSecond = 32;
@@ -153,6 +155,7 @@ Timestamp GatewayShard::run_cycle(Timestamp now) {
 
   const Timestamp turn_time = scheduler_.get_next_turn_time(now);
   has_ready_turn_ = has_ready_turn_ && turn_time == now;
+  if (turn_time != kNever && turn_time > now) pacing_end_time_ = now + kPacingHoldDuration;
 
   const bool is_load_due = now >= load_time_ + kLoadInterval;
   if (is_empty() ? has_published_load_ || (is_uplink_recovering_ && is_load_due) : is_load_due) publish_load(now);
@@ -183,6 +186,7 @@ void GatewayShard::refresh_changed_sessions(Timestamp now) {
         slot.memory_expiry_time = now + kPrefetchListLifetime;
         slot.session->list_hot_memory(slot.memory = {});
       }
+      if (schedule.flow.activity == FlowActivity::blocked) pacing_end_time_ = now + kPacingHoldDuration;
       scheduler_.update_flow(flow_id, schedule.flow);
       timers_.set_time(flow_id, std::max(schedule.wake_time, now + kMinTimerDelay));
     }

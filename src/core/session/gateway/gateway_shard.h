@@ -37,6 +37,8 @@ class GatewayShard {
   [[nodiscard]] Timestamp run_cycle(Timestamp now);
   /// Returns whether the last cycle stopped only because its batch was full.
   [[nodiscard]] bool has_ready_turn() const { return has_ready_turn_; }
+  /// Returns whether a pacer has recently held a frame back. Its timers then tolerate only 1 ms of lateness.
+  [[nodiscard]] bool is_pacing(Timestamp now) const { return now < pacing_end_time_; }
   /// A driver whose work takes time calls it after each round of reading and sending; see IngestQueue.
   /// The pacing rate falls while a driver cannot keep up.
   void record_iteration(Duration input_delay, bool has_input_left, Timestamp now) {
@@ -96,6 +98,7 @@ class GatewayShard {
   Timestamp load_time_;
   Timestamp trace_time_;
   Timestamp scheduled_time_;
+  Timestamp pacing_end_time_;
   std::uint16_t cycle_index_ = 0;  // Of the running or next cycle. It wraps.
   bool has_ready_turn_ = false;
   bool has_published_load_ = false;
