@@ -178,6 +178,9 @@ void validate_gateway_config(const GatewayConfig& config) {
   validate_listener("client", config.client);
   validate_listener("peer", config.peer);
   validate_fleet(config);
+  const CertificateFiles& browser = config.browser_certificate;
+  require_condition(browser.certificate_file.empty() == browser.private_key_file.empty(),
+                    "client_certificate_file and client_private_key_file must be set together");
   validate_admin(config.admin);
   validate_etcd(config.etcd);
   validate_bind_addresses(config);
@@ -190,6 +193,7 @@ void validate_gateway_files(const GatewayConfig& config) {
   std::error_code ignored_error;
   if (exists(config.get_admin_token_file(), ignored_error)) admin.token_file = config.get_admin_token_file();
   validate_server_files(admin);
+  const ServerCertificate browser_certificate(config.browser_certificate);
   const EtcdClient etcd_client(config.etcd);  // Reads its files, and does not connect.
   if (is_postgres_uri(config.archive) || !std::filesystem::exists(config.archive)) return;
   try {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <future>
 
 #include "gateway/shard_steering.h"
 #include "gateway/worker_pool.h"
@@ -79,7 +80,23 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
   const HandshakeLimits limits{.thread_count =
                                    static_cast<std::size_t>(std::ceil(config.core.handshake_budget.core_count))};
   acceptors_.push_back(std::make_unique<TlsAcceptor>(config.desktop_bind_address, Role::desktop, callbacks, limits));
+  start_client_acceptors(config, callbacks, limits);
+}
+
+/// A browser's connection leaves the client acceptor for its WebSocket handshake, and then returns to it.
+void DataPlane::start_client_acceptors(const DataPlaneConfig& config, TlsAcceptor::Callbacks callbacks,
+                                       HandshakeLimits limits) {
+  std::promise<TlsAcceptor*> client_acceptor;
+  websocket_acceptor_ = std::make_unique<WebSocketAcceptor>(
+      config.browser_certificate,
+      [acceptor = client_acceptor.get_future().share()](FileDescriptor socket, const SocketAddress& peer_address,
+                                                        std::unique_ptr<StreamLayer> layer) {
+        acceptor.get()->add_connection(std::move(socket), peer_address, std::move(layer));
+      });
+  callbacks.is_foreign_connection = std::bind_front(&WebSocketAcceptor::supports_connection, websocket_acceptor_.get());
+  callbacks.handle_foreign_connection = std::bind_front(&WebSocketAcceptor::add_connection, websocket_acceptor_.get());
   acceptors_.push_back(std::make_unique<TlsAcceptor>(config.client_bind_address, Role::client, callbacks, limits));
+  client_acceptor.set_value(acceptors_.back().get());
 }
 
 std::optional<DialRefusal> DataPlane::admit_dial(const TokenClaims& claims, DialRequest request) {
@@ -94,7 +111,7 @@ DialCounters DataPlane::get_dial_counters() const {
   return dial_counters_;
 }
 
-DataPlane::~DataPlane() = default;
+DataPlane::~DataPlane() { websocket_acceptor_->stop_thread(); }
 
 void DataPlane::check_access(std::optional<SessionId> session_id) {
   if (session_id) {
@@ -107,8 +124,8 @@ void DataPlane::check_access(std::optional<SessionId> session_id) {
 GatewayStatus DataPlane::get_status() {
   GatewayStatus status;
   for (const auto& worker : pool_->get_workers()) worker->collect_status(status);
-  for (const auto& acceptor : acceptors_) {
-    const HandshakeCounters handshakes = acceptor->get_counters();
+  for (const HandshakeCounters& handshakes :
+       {acceptors_[0]->get_counters(), acceptors_[1]->get_counters(), websocket_acceptor_->get_counters()}) {
     status.counters.rejection_counts[Rejection::handshake_failed] += handshakes.failed_count;
     status.counters.rejection_counts[Rejection::handshake_timeout] += handshakes.timeout_count;
     status.counters.rejection_counts[Rejection::handshake_limit] += handshakes.evicted_count;

@@ -6,6 +6,7 @@
 #include "core/session/gateway/gateway_core.h"
 #include "core/session/gateway/gateway_tracer.h"
 #include "platform/io/tls_acceptor.h"
+#include "platform/websocket/websocket_acceptor.h"
 
 namespace vuora {
 
@@ -16,6 +17,7 @@ struct DataPlaneConfig {
   SocketAddress desktop_bind_address;
   SocketAddress client_bind_address;  // TCP and UDP.
   int dscp = 0;                       // Marks what is sent to clients.
+  CertificateFiles browser_certificate;
   /// Optional. Called once for each shard.
   std::function<std::unique_ptr<GatewayTracer>(std::size_t shard_index)> create_tracer;
 };
@@ -43,11 +45,13 @@ class DataPlane {
 
  private:
   std::optional<DialRefusal> admit_dial(const TokenClaims& claims, DialRequest request);
+  void start_client_acceptors(const DataPlaneConfig& config, TlsAcceptor::Callbacks callbacks, HandshakeLimits limits);
 
   GatewayCore core_;
   mutable std::mutex dial_counter_mutex_;
   DialCounters dial_counters_;
   std::unique_ptr<WorkerPool> pool_;
+  std::unique_ptr<WebSocketAcceptor> websocket_acceptor_;
   std::vector<std::unique_ptr<TlsAcceptor>> acceptors_;
 };
 

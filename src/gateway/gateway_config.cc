@@ -55,6 +55,10 @@ std::vector<Setting> declare_settings(GatewayConfig& config) {
       {"client_bind", bind_string(config.client.bind_address), "TCP and UDP address for clients"},
       {"client_advertise", bind_string(config.client.advertised_address), "Address that clients connect to"},
       {"dscp", bind_number(config.dscp, 0, 63), "DSCP of the traffic to clients, such as 34 for AF41"},
+      {"client_certificate_file", bind_path(config.browser_certificate.certificate_file),
+       "PEM certificate chain for browsers on the client port"},
+      {"client_private_key_file", bind_path(config.browser_certificate.private_key_file),
+       "PEM private key for browsers on the client port"},
       {"peer_bind", bind_string(config.peer.bind_address), "TCP address for other gateways"},
       {"peer_advertise", bind_string(config.peer.advertised_address), "Address that other gateways connect to"},
 

@@ -8,6 +8,7 @@
 #include "gateway/directory/etcd_config.h"
 #include "gateway/directory/fleet_member.h"
 #include "platform/http/http_server.h"
+#include "platform/http/server_certificate.h"
 
 namespace vuora {
 
@@ -36,6 +37,7 @@ struct GatewayConfig {
   HttpServerConfig admin{"127.0.0.1:7403"};
   std::string metrics_bind_address;
   int dscp = 0;
+  CertificateFiles browser_certificate;
 
   std::vector<FleetMember> gateways;
   EtcdConfig etcd;

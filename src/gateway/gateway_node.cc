@@ -46,6 +46,7 @@ DataPlaneConfig create_data_plane_config(const GatewayConfig& config, const Trac
           .desktop_bind_address = resolve_address(config.desktop.bind_address),
           .client_bind_address = resolve_address(config.client.bind_address),
           .dscp = config.dscp,
+          .browser_certificate = config.browser_certificate,
           .create_tracer = create_tracer};
 }
 

@@ -20,6 +20,7 @@ auto select_target() {
                                                                {"token", fuzz_token},
                                                                {"token_identity", fuzz_token_identity},
                                                                {"client_hello", fuzz_client_hello},
+                                                               {"websocket", fuzz_websocket},
                                                                {"ledger_log", fuzz_ledger_log},
                                                                {"archive_record", fuzz_archive_record},
                                                                {"etcd_response", fuzz_etcd_response},

@@ -17,6 +17,7 @@ void fuzz_message_parts(ByteView input);
 void fuzz_token(ByteView input);
 void fuzz_token_identity(ByteView input);
 void fuzz_client_hello(ByteView input);
+void fuzz_websocket(ByteView input);
 void fuzz_ledger_log(ByteView input);
 void fuzz_archive_record(ByteView input);
 void fuzz_etcd_response(ByteView input);

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 #include <map>
 #include <set>
 #include <tuple>
+
+#include "core/base/socket_address.h"
 
 namespace vuora {
 
@@ -13,6 +16,13 @@ struct HandshakeSource {
 
   auto operator<=>(const HandshakeSource&) const = default;
 };
+
+/// Returns the source for an IPv4 address, or for the /64 of an IPv6 address.
+[[nodiscard]] inline HandshakeSource get_unverified_source(const SocketAddress& address) {
+  HandshakeSource source;
+  std::memcpy(&source.id, address.ip.data(), sizeof(source.id));
+  return source;
+}
 
 /// Selects the pending handshake to close: the oldest of the source that has the most, so that a flood evicts its own.
 /// Among sources with equally many, unverified ones go first. A lower `handshake_id` is older.

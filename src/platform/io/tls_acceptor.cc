@@ -7,7 +7,6 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <cstring>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -28,13 +27,6 @@ using Descriptor = asio::posix::stream_descriptor;
 /// The pause after accept fails for lack of descriptors or memory. New connections wait in the backlog meanwhile.
 constexpr Duration kAcceptRetryInterval = 10ms;
 
-/// Returns the source for an IPv4 address, or for the /64 of an IPv6 address.
-HandshakeSource get_unverified_source(const SocketAddress& address) {
-  HandshakeSource source;
-  std::memcpy(&source.id, address.ip.data(), sizeof(source.id));
-  return source;
-}
-
 /// While a key exchange thread has it, the listener's thread may only release its own reference.
 struct PendingHandshake {
   PendingHandshake(asio::io_context& context, Duration timeout) : socket(context), timer(context, timeout) {}
@@ -44,6 +36,7 @@ struct PendingHandshake {
   asio::steady_timer timer;
   SocketAddress peer_address;
   Secret key_secret{};
+  std::unique_ptr<StreamLayer> layer;
   std::optional<TlsHandshake> tls;
   Duration cost{};
 };
@@ -68,6 +61,12 @@ class TlsAcceptor::Listener {
     context_.stop();
     thread_.join();
     key_exchange_context_.stop();
+  }
+
+  void add_connection(FileDescriptor socket, const SocketAddress& peer_address, std::unique_ptr<StreamLayer> layer) {
+    asio::post(context_, [this, socket = std::move(socket), peer_address, layer = std::move(layer)]() mutable {
+      start_handshake(std::move(socket), peer_address, std::move(layer));
+    });
   }
 
   [[nodiscard]] SocketAddress get_address() const { return address_; }
@@ -115,25 +114,28 @@ class TlsAcceptor::Listener {
     return claims.role == role_ ? callbacks_.find_key(claims.key_id) : std::nullopt;
   }
 
-  void start_handshake(FileDescriptor socket, const SocketAddress& peer_address) {
+  void start_handshake(FileDescriptor socket, const SocketAddress& peer_address,
+                       std::unique_ptr<StreamLayer> layer = nullptr) {
     if (pending_.size() >= limits_.max_pending_count) evict_handshake();
     const std::uint64_t id = next_id_++;
     PendingHandshake& handshake = *(pending_[id] = std::make_shared<PendingHandshake>(context_, limits_.timeout));
     handshake.id = id;
     handshake.peer_address = peer_address;
     eviction_order_.set_source(id, get_unverified_source(peer_address));
-    handshake.tls.emplace(socket.get(), [this, &handshake](const TokenClaims& claims) {
+    handshake.layer = std::move(layer);
+    const auto select_and_record_key = [this, &handshake](const TokenClaims& claims) {
       const std::optional<ClusterKey> key = select_key(claims);
       if (key) handshake.key_secret = key->secret;
       return key;
-    });
+    };
+    handshake.tls.emplace(socket.get(), select_and_record_key, handshake.layer.get());
     handshake.socket.assign(socket.release());
     handshake.timer.async_wait([this, id](auto /*error*/) { timeout_count_ += erase_handshake(id); });
     wait_for_input(handshake);
   }
 
   void wait_for_input(PendingHandshake& handshake) {
-    handshake.socket.async_wait(Descriptor::wait_read, [this, id = handshake.id](auto /*error*/) {
+    const auto handle_input = [this, id = handshake.id](auto... /*error*/) {
       const auto entry = pending_.find(id);
       if (entry == pending_.end()) return;
       if (entry->second->tls->has_verified_hello()) {
@@ -141,13 +143,19 @@ class TlsAcceptor::Listener {
       } else {
         read_hello(entry->second);
       }
-    });
+    };
+    if (handshake.layer && handshake.layer->may_have_input()) {
+      asio::post(context_, handle_input);
+    } else {
+      handshake.socket.async_wait(Descriptor::wait_read, handle_input);
+    }
   }
 
   void read_hello(const HandshakePointer& handshake) {
     TlsHandshake& tls = *handshake->tls;
     const HandshakeStatus status = tls.read_hello();
-    if (status == HandshakeStatus::version_mismatch && callbacks_.handle_foreign_connection) {
+    if (status == HandshakeStatus::version_mismatch && !handshake->layer && callbacks_.handle_foreign_connection &&
+        callbacks_.is_foreign_connection(handshake->peer_address, tls.get_input())) {
       callbacks_.handle_foreign_connection(FileDescriptor(handshake->socket.release()), handshake->peer_address,
                                            tls.take_input());
     } else if (status != HandshakeStatus::in_progress) {
@@ -213,7 +221,8 @@ class TlsAcceptor::Listener {
                                     .peer_address = handshake.peer_address,
                                     .claims = tls.get_claims(),
                                     .secrets = tls.get_secrets(),
-                                    .key_secret = handshake.key_secret});
+                                    .key_secret = handshake.key_secret,
+                                    .layer = std::move(handshake.layer)});
     } else {
       ++failed_count_;
     }
@@ -246,6 +255,11 @@ TlsAcceptor::TlsAcceptor(const SocketAddress& address, Role role, Callbacks call
     : listener_(std::make_unique<Listener>(address, role, std::move(callbacks), limits)) {}
 
 TlsAcceptor::~TlsAcceptor() = default;
+
+void TlsAcceptor::add_connection(FileDescriptor socket, const SocketAddress& peer_address,
+                                 std::unique_ptr<StreamLayer> layer) {
+  listener_->add_connection(std::move(socket), peer_address, std::move(layer));
+}
 
 SocketAddress TlsAcceptor::get_address() const { return listener_->get_address(); }
 

@@ -54,6 +54,9 @@ class TlsAcceptor {
     /// Optional. Takes a connection that does not start with a ClientHello for kProtocolName.
     std::function<void(FileDescriptor, const SocketAddress& peer_address, ByteVector received_bytes)>
         handle_foreign_connection = nullptr;
+    /// Selects the connections for handle_foreign_connection. The others get an alert.
+    std::function<bool(const SocketAddress& peer_address, ByteView received_bytes)> is_foreign_connection =
+        [](const SocketAddress&, ByteView) { return true; };
   };
 
   /// Refuses tokens of another role. Throws if `address` cannot be bound.
@@ -63,6 +66,8 @@ class TlsAcceptor {
       : TlsAcceptor(address, role, Callbacks{std::move(find_key), std::move(handle_connection)}, limits) {}
   ~TlsAcceptor();
 
+  /// Runs the handshake inside `layer`, for a connection that handle_foreign_connection took. Thread-safe.
+  void add_connection(FileDescriptor socket, const SocketAddress& peer_address, std::unique_ptr<StreamLayer> layer);
   [[nodiscard]] SocketAddress get_address() const;
   [[nodiscard]] HandshakeCounters get_counters() const;
 

@@ -22,6 +22,8 @@ constexpr std::uint8_t kAlertContentType = 21;
 constexpr std::uint8_t kApplicationDataContentType = 23;
 constexpr std::uint8_t kFatalAlertLevel = 2;
 constexpr std::size_t kMaxHandshakeRecordSize = kTlsHeaderSize + 16'384 + 256;
+/// Keeps an unauthenticated peer from occupying the thread with frames that carry no payload.
+constexpr std::size_t kMaxHandshakeFramingSize = 4'096;
 
 void check_openssl_call(bool has_succeeded, std::string_view operation) {
   if (!has_succeeded) throw std::runtime_error(fmt::format("OpenSSL cannot {}", operation));
@@ -110,8 +112,8 @@ TlsHandshake::TlsHandshake(int socket, Token token, DialRequest request, std::st
   SSL_set_connect_state(ssl_.get());
 }
 
-TlsHandshake::TlsHandshake(int socket, KeySelector select_key)
-    : socket_(socket), select_key_(std::move(select_key)), ssl_(nullptr, SSL_free) {}
+TlsHandshake::TlsHandshake(int socket, KeySelector select_key, StreamLayer* layer)
+    : socket_(socket), layer_(layer), select_key_(std::move(select_key)), ssl_(nullptr, SSL_free) {}
 
 void TlsHandshake::create_connection() {
   static SSL_CTX* const context = Callbacks::create_context();
@@ -137,8 +139,12 @@ HandshakeStatus TlsHandshake::receive_record() {
     }
     if (received_size == record_size) return HandshakeStatus::complete;
     input_.resize(record_size);
-    const TransferResult result = receive_from_socket(socket_, std::span(input_).subspan(received_size));
+    const MutableByteView buffer = std::span(input_).subspan(received_size);
+    const TransferResult result =
+        layer_ != nullptr ? layer_->receive_bytes(buffer) : receive_from_socket(socket_, buffer);
     input_.resize(received_size + result.size);
+    if (layer_ != nullptr) framing_size_ += layer_->take_framing_size();
+    if (framing_size_ > kMaxHandshakeFramingSize) return HandshakeStatus::connection_closed;
     if (result.status == TransferStatus::would_block) return HandshakeStatus::in_progress;
     if (result.size == 0) return HandshakeStatus::connection_closed;
   }
@@ -187,8 +193,8 @@ HandshakeStatus TlsHandshake::advance_handshake() {
     status = process_input();
   }
   if (status != HandshakeStatus::complete) return status;
-  secrets_ = {.stream = export_channel_secrets(ssl_.get(), "EXPORTER-vuora-stream"),
-              .datagram = export_channel_secrets(ssl_.get(), "EXPORTER-vuora-datagram")};
+  secrets_ = {.stream = export_channel_secrets(ssl_.get(), kStreamSecretLabel),
+              .datagram = export_channel_secrets(ssl_.get(), kDatagramSecretLabel)};
   ssl_.reset();
   return status;
 }
@@ -232,6 +238,8 @@ HandshakeStatus TlsHandshake::classify_result(int result) const {
 
 bool TlsHandshake::send_bytes(ByteView bytes) const {
   // A side sends a few KB at most, which the smallest socket buffer holds, so a short send is a failure.
+  if (layer_ != nullptr)
+    return layer_->send_bytes(std::span(&bytes, 1)).size == bytes.size() && layer_->get_unsent_size() == 0;
   // The gateway's segments fit any MTU, as those of its RecordStream do.
   const std::size_t max_size = select_key_ ? kMinTcpPayloadSize : bytes.size();
   while (!bytes.empty()) {

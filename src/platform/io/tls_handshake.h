@@ -8,6 +8,7 @@
 #include "core/protocol/dial_cipher.h"
 #include "core/protocol/token.h"
 #include "platform/io/file_descriptor.h"
+#include "platform/io/stream_layer.h"
 
 struct ssl_st;
 
@@ -15,6 +16,9 @@ namespace vuora {
 
 /// The ALPN name of the protocol version.
 inline constexpr std::string_view kProtocolName = "vuora/3";
+/// The TLS exporter labels of ConnectionSecrets.
+inline constexpr std::string_view kStreamSecretLabel = "EXPORTER-vuora-stream";
+inline constexpr std::string_view kDatagramSecretLabel = "EXPORTER-vuora-datagram";
 
 VUORA_ENUM(HandshakeStatus, in_progress, complete, connection_closed, authentication_failed, version_mismatch, refused);
 
@@ -27,8 +31,8 @@ class TlsHandshake {
 
   /// The connecting side.
   TlsHandshake(int socket, Token token, DialRequest request = {}, std::string_view protocol_name = kProtocolName);
-  /// The accepting side.
-  TlsHandshake(int socket, KeySelector select_key);
+  /// The accepting side. All bytes pass through `layer`, unless it is null.
+  TlsHandshake(int socket, KeySelector select_key, StreamLayer* layer = nullptr);
   TlsHandshake(const TlsHandshake&) = delete;
   TlsHandshake& operator=(const TlsHandshake&) = delete;
 
@@ -57,6 +61,7 @@ class TlsHandshake {
   /// Tells the peer of a failure that read_hello has returned.
   void send_alert(HandshakeStatus status);
   /// Returns the bytes that read_hello has received.
+  [[nodiscard]] ByteView get_input() const { return input_; }
   [[nodiscard]] ByteVector take_input() { return std::move(input_); }
 
  private:
@@ -70,6 +75,8 @@ class TlsHandshake {
   [[nodiscard]] bool send_bytes(ByteView bytes) const;
 
   int socket_;
+  StreamLayer* layer_ = nullptr;
+  std::size_t framing_size_ = 0;
   Token token_;
   ByteVector identity_;
   KeySelector select_key_;
