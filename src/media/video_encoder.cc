@@ -23,6 +23,9 @@ VideoEncoder::VideoEncoder(int width, int height, int frame_rate) {
   frame_->height = codec_->height = height & ~1;
   frame_->format = codec_->pix_fmt = AV_PIX_FMT_YUV420P;
   codec_->colorspace = AVCOL_SPC_SMPTE170M;  // libswscale's default matrix. Without the tag, a player has to guess.
+  // Chromium ignores the matrix unless these two are set too.
+  codec_->color_primaries = AVCOL_PRI_BT709;
+  codec_->color_trc = AVCOL_TRC_IEC61966_2_1;
   frame_->pts = 0;
   codec_->time_base = {1, frame_rate};
   codec_->framerate = {frame_rate, 1};
