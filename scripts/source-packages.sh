@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Sourced by the scripts that compile Debian's source packages for another platform.
+
+# Unpacks source packages into the current directory, with private package lists, so that the host's apt sources stay
+# as they are. NAME/trixie selects Debian 13's version.
+unpack_source_packages() {
+  mkdir -p lists/partial
+  # shellcheck disable=SC2016  # apt expands the fields.
+  apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) main' 'Origin: Debian' | sort -u >host.list
+  { cat host.list; [[ $* != */trixie* ]] || sed -n 's/ bookworm / trixie /p' host.list; } >sources.list
+  local apt_options=(-qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=-
+    -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD")
+  apt-get "${apt_options[@]}" update
+  apt-get "${apt_options[@]}" source "$@" >/dev/null
+}

@@ -1,0 +1,2 @@
+export { ClientSession } from "./client_session.js";
+export * from "./types.js";

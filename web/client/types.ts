@@ -1,0 +1,94 @@
+/** The largest cursor update, input event or audio message, in bytes. */
+export const MAX_MESSAGE_SIZE = 1024;
+/** Reliable channels are numbered from 0, and all are always open. */
+export const CHANNEL_COUNT = 16;
+/** A channel holds this many unacknowledged bytes at its writer, and as many unread bytes at its reader. */
+export const CHANNEL_BUFFER_SIZE = 2_097_152;
+
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+/** `connecting` covers the start and every failover. `refused` keeps trying. `closed` is final. */
+export type SessionState = "connecting" | "active" | "refused" | "closed";
+
+export interface SessionEvent {
+  state: SessionState;
+  /** When active. */
+  gatewayId: number;
+  /** Increases with each move. */
+  epoch: number;
+  /** Such as `gateway_silent` or `session_revoked`. May be empty. */
+  cause: string;
+}
+
+/** Decode the frame if `data` is not empty. Show it if `lossReason` is null. A `late` frame is only decoded. */
+export interface FrameOutcome {
+  index: number;
+  lossReason: string | null;
+  data: Bytes;
+  isKeyframe: boolean;
+  /** From the capture to this callback, if `data` is not empty. */
+  ageMs: number;
+}
+
+/** Counters are cumulative. */
+export interface SessionStatistics {
+  state: SessionState;
+  gatewayId: number;
+  epoch: number;
+  hasStandby: boolean;
+  /** The minimum to the gateway. */
+  roundTripMs: number;
+  /** Of the frames whose `lossReason` was null. */
+  frameCount: number;
+  frameBytes: number;
+  /** By loss reason. */
+  lostFrameCounts: Record<string, number>;
+}
+
+/** The input that `vuora-media send` accepts. src/media/input_event.h describes the fields. */
+export type ViewerMessage =
+  | { type: "key"; keysym: number; keyName: string; isPressed: boolean }
+  | { type: "lock"; isCapsLockOn: boolean; isNumLockOn: boolean }
+  | { type: "button"; button: number; isPressed: boolean }
+  | { type: "pointer"; x: number; y: number }
+  | { type: "close" };
+
+/** All are optional, and run on the thread that opened the session. */
+export interface SessionHandlers {
+  handleEvent?: (event: SessionEvent) => void;
+  /** Called exactly once for each frame index, in increasing order. */
+  handleFrame?: (outcome: FrameOutcome) => void;
+  /** Never called with an older update after a newer one. */
+  handleCursor?: (data: Bytes) => void;
+  /** A gap in `index` is a lost message. */
+  handleAudio?: (index: number, data: Bytes) => void;
+  /** Bytes of `channel` have arrived or were acknowledged, or it was reset. */
+  handleChannel?: (channel: number) => void;
+  /** These input events may or may not have been applied, and are never sent again. */
+  handleInputUnconfirmed?: (firstIndex: number, eventCount: number) => void;
+  /** Half of the token's lifetime has passed, or its key will retire. Repeats until `renewToken` succeeds. */
+  handleTokenExpiring?: () => void;
+}
+
+export interface SessionOptions extends SessionHandlers {
+  /** The client's token. It is sent to no server: the handshake only proves that the page has it. */
+  token: string;
+  /** `wss://HOST:PORT` of client ports, or `ws://` on loopback. One live gateway tells the session the rest. */
+  gateways: readonly string[];
+  /** The broker's secret, of at least 16 bytes. A string stands for its UTF-8. */
+  secret?: Uint8Array | string;
+}
+
+/** `channel_reset`: the other end restarted or was replaced, and the next call starts a new stream. */
+export type ErrorCode = "invalid_argument" | "queue_full" | "closed" | "channel_reset" | "system";
+
+export class VuoraError extends Error {
+  override readonly name = "VuoraError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+  ) {
+    super(message);
+  }
+}

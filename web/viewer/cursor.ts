@@ -1,0 +1,61 @@
+import type { Bytes, ClientSession } from "../client/index.js";
+import { getElement } from "./elements.js";
+import { ReliableMessageChannel } from "./message_channel.js";
+import { convertToWindow, type Point } from "./picture_geometry.js";
+
+const CURSOR_SHAPE_CHANNEL = 1;
+const SHAPE_HEADER_SIZE = 8;
+/** Browsers ignore a larger CSS cursor. */
+const MAX_SHAPE_SIDE = 128;
+const POSITION_SIZE = 8;
+/** For this long after a local movement, the desktop's positions are echoes of it. */
+const LOCAL_CONTROL_MS = 1000;
+
+/**
+ * Gives the local pointer the desktop's shape, so that it moves without delay, and draws it where the desktop moves it.
+ */
+export class Cursor {
+  readonly channel: ReliableMessageChannel;
+  readonly #image = getElement<HTMLImageElement>("cursor");
+  #hotspot: Point | null = null;
+  #localMoveTime = -Infinity;
+
+  constructor(
+    session: ClientSession,
+    private readonly canvas: HTMLCanvasElement,
+  ) {
+    this.channel = new ReliableMessageChannel(session, CURSOR_SHAPE_CHANNEL, (message) => this.#handleShape(message));
+    canvas.addEventListener("pointermove", () => {
+      this.#localMoveTime = performance.now();
+      this.#image.hidden = true;
+    });
+  }
+
+  handlePosition(message: Bytes): void {
+    if (message.length < POSITION_SIZE || this.#hotspot === null || this.canvas.width === 0) return;
+    if (performance.now() - this.#localMoveTime < LOCAL_CONTROL_MS) return;
+    const fields = new DataView(message.buffer, message.byteOffset);
+    const { x, y } = convertToWindow(this.canvas, { x: fields.getInt32(0), y: fields.getInt32(4) });
+    this.#image.style.translate = `${x - this.#hotspot.x}px ${y - this.#hotspot.y}px`;
+    this.#image.hidden = false;
+  }
+
+  #handleShape(message: Bytes): void {
+    if (message.length < SHAPE_HEADER_SIZE) return;
+    const fields = new DataView(message.buffer, message.byteOffset);
+    const [width = 0, height = 0, x = 0, y = 0] = [0, 2, 4, 6].map((offset) => fields.getUint16(offset));
+    const pixels = new Uint8ClampedArray(message.subarray(SHAPE_HEADER_SIZE));
+    if (Math.max(width, height) > MAX_SHAPE_SIDE || pixels.length !== width * height * 4) return;
+    if (pixels.length === 0) {
+      this.#hotspot = null;
+      this.#image.hidden = true;
+      this.canvas.style.cursor = "none";
+      return;
+    }
+    const shape = Object.assign(document.createElement("canvas"), { width, height });
+    shape.getContext("2d")?.putImageData(new ImageData(pixels, width), 0, 0);
+    this.#hotspot = { x, y };
+    this.#image.src = shape.toDataURL();
+    this.canvas.style.cursor = `url(${this.#image.src}) ${x} ${y}, default`;
+  }
+}
