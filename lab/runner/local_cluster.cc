@@ -14,6 +14,7 @@
 #include "gateway/gateway_config.h"
 #include "lab/process/child_process.h"
 #include "lab/process/external_service.h"
+#include "lab/runner/viewer_server.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
@@ -24,6 +25,7 @@ namespace vuora {
 namespace {
 
 constexpr std::string_view kClusterFileName = "cluster.toml";
+constexpr std::string_view kViewerLinkFileName = "viewer.url";
 constexpr timespec kSupervisionInterval{.tv_nsec = Duration{200ms}.count()};
 /// Longer than a failover, so that a killed gateway's sessions move.
 constexpr Duration kGatewayRestartDelay = 3s;
@@ -101,6 +103,7 @@ class LocalCluster {
       gateway.admin_address = allocate_address();
       gateway.config_file = directory_ / fmt::format("gateway-{}.toml", id);
     }
+    viewer_address_ = allocate_address();
     write_file_atomically(
         directory_ / kClusterFileName,
         fmt::format("gateway_count = {}\netcd = {}\npostgres = {}\naddresses = ['127.0.0.1:{}']\n", saved.gateway_count,
@@ -136,6 +139,18 @@ class LocalCluster {
     }
   }
 
+  /// Call it after write_tokens.
+  void start_viewer() {
+    const std::filesystem::path site_directory = find_sibling_program("web");
+    remove(directory_ / kViewerLinkFileName);
+    if (!exists(site_directory / "index.html")) return;
+    viewer_.emplace(viewer_address_, site_directory);
+    std::vector<std::string> addresses;
+    for (const Gateway& gateway : gateways_) addresses.push_back(gateway.member.addresses.client_address);
+    write_file_atomically(directory_ / kViewerLinkFileName,
+                          viewer_->format_link(read_file(directory_ / "client.token"), addresses) + "\n");
+  }
+
   void print_instructions() const {
     Json rows;
     for (const Gateway& gateway : gateways_) {
@@ -148,6 +163,8 @@ Stream the X display :1 (or a clip, with --input FILE), and view it:
   {0} send --gateway {1} --token-file {2} --display :1
   {0} view --gateway {3} --token-file {4}
 
+{7}
+
 Operator commands take a gateway's configuration:
   {5} status --config {6}
 
@@ -156,7 +173,10 @@ The cluster is ready. Press Ctrl-C to stop it.
                quote_for_shell(find_sibling_program("vuora-media")), first.member.addresses.desktop_address,
                quote_for_shell(directory_ / "desktop.token"), first.member.addresses.client_address,
                quote_for_shell(directory_ / "client.token"), quote_for_shell(find_sibling_program("vuora")),
-               quote_for_shell(first.config_file));
+               quote_for_shell(first.config_file),
+               viewer_ ? fmt::format("Or view it in a browser:\n  xdg-open \"$(cat {})\"",
+                                     quote_for_shell(directory_ / kViewerLinkFileName))
+                       : "To view it in a browser, run scripts/build-web and start the cluster again.");
     std::fflush(stdout);
   }
 
@@ -241,6 +261,8 @@ The cluster is ready. Press Ctrl-C to stop it.
   std::unique_ptr<ExternalService> etcd_;
   std::unique_ptr<ExternalService> postgres_;
   std::deque<Gateway> gateways_;
+  std::string viewer_address_;
+  std::optional<ViewerServer> viewer_;
 };
 
 }  // namespace
@@ -254,6 +276,7 @@ void run_local_cluster(const LocalClusterOptions& options) {
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&stop_signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   cluster.write_tokens();
+  cluster.start_viewer();
   cluster.print_instructions();
   while (sigtimedwait(&stop_signals, nullptr, &kSupervisionInterval) < 0) cluster.restart_exited_processes();
   cluster.stop_gateways();
