@@ -70,7 +70,8 @@ class Endpoint:
         addresses = [gateway.settings[f"{role}_bind"].encode() for gateway in gateways]
         address_array = (c_char_p * len(addresses))(*addresses)
         handlers = EventHandler(self.handle_event), ExpiryHandler(lambda _: self.renewal_requests.release())
-        config.session = SessionConfig(token.encode(), address_array, len(addresses), None, *handlers)
+        audio_handler = config.session.handle_audio
+        config.session = SessionConfig(token.encode(), address_array, len(addresses), None, *handlers, audio_handler)
         suffix, arguments = ("_with_secret", (secret, c_size_t(len(secret)))) if secret else ("", ())
         assert load_library()[f"vuora_open_{role}{suffix}"](byref(config), *arguments, byref(self.handle)) == 0
 
