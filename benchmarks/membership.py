@@ -25,7 +25,6 @@ QUIET_PERIOD_S = 6
 TIMEOUT_S = 300
 # Longer than a lease, and long enough for every gateway to reach its longest back-off.
 OUTAGE_DURATION_S = 8
-SESSION_BUCKET_COUNT = 61
 
 
 def measure_membership_delay(gateways: list[Gateway], start_time: float) -> float:
@@ -49,9 +48,8 @@ def measure_revocation_delay(gateways: list[Gateway], origin: Gateway, session_i
     start_time = time.time()
     origin.call_api("POST", f"/v1/sessions/{session_id}/revoke")
     time.sleep(QUIET_PERIOD_S)
-    name = f"policy/bucket-{1 + session_id % SESSION_BUCKET_COUNT:02}.v1"
-    paths = [gateway.data_directory / name for gateway in gateways]
-    wait_until(lambda: all(path.exists() for path in paths), TIMEOUT_S)
+    paths = [gateway.data_directory / "policy/log.v1" for gateway in gateways]
+    wait_until(lambda: all(path.stat().st_mtime > start_time for path in paths), TIMEOUT_S)
     return max(path.stat().st_mtime for path in paths) - start_time
 
 
@@ -102,14 +100,8 @@ def run_benchmark(fleet: Fleet, etcd: ExternalService, gateway_count: int, repea
             print(f"join: {join_s:.2f} s; leave by {signal_number.name}: {leave_s:.2f} s", flush=True)
 
     etcd.apply_action("stop")
-    # This origin knows one gateway, and none knows it, as if it had died before its broadcast.
-    isolated_origin = fleet.add_gateway()
-    isolated_origin.write_config([isolated_origin, gateways[0]])
-    isolated_origin.start_process()
     for index in range(repeat_count):
-        broadcast_s = measure_revocation_delay(gateways, gateways[0], 2 * index)
-        gossip_s = measure_revocation_delay(gateways, isolated_origin, 2 * index + 1)
-        print(f"revocation with etcd down: {broadcast_s:.2f} s; without the broadcast: {gossip_s:.2f} s", flush=True)
+        print(f"revocation with etcd down: {measure_revocation_delay(gateways, gateways[0], index):.2f} s", flush=True)
 
 
 def main() -> None:

@@ -25,6 +25,7 @@ endif()
 
 # The gateway.
 vuora_add_library(core/ledger vuora_core_protocol PkgConfig::xxhash)
+vuora_add_library(core/policy vuora_core_protocol)
 vuora_add_library(core/scheduler vuora_core_protocol)
 vuora_add_library(core/session/gateway vuora_core_transport vuora_core_scheduler vuora_core_ledger)
 vuora_add_library(platform/text vuora_platform_io nlohmann_json::nlohmann_json PkgConfig::tomlplusplus ${CSV_LIBRARY})
@@ -32,7 +33,7 @@ vuora_add_library(platform/http vuora_platform_io nlohmann_json::nlohmann_json P
 vuora_add_library(platform/websocket vuora_platform_http)
 vuora_add_library(gateway/archive vuora_core_ledger vuora_platform_text spdlog::spdlog SQLite::SQLite3 PkgConfig::libpq)
 vuora_add_library(gateway/directory vuora_platform_http vuora_platform_text spdlog::spdlog)
-vuora_add_library(gateway/admin vuora_core_session_gateway vuora_gateway_directory vuora_gateway_archive
+vuora_add_library(gateway/admin vuora_core_policy vuora_core_session_gateway vuora_gateway_directory vuora_gateway_archive
                   PkgConfig::prometheus)
 vuora_add_library(gateway vuora_gateway_admin vuora_platform_websocket)
 

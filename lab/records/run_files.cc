@@ -22,7 +22,7 @@ constexpr std::array kRunPathPatterns{
     "@(inputs|inputs.new|tables|nodes|logs|video|summary.json|report.html)",
     "inputs?(.new)/@(scenario.toml|+([0-9])-+([!/]))",
     "tables/+([a-z_])?(/+([!/]).@(rows|ring))",
-    "nodes/@(cluster.key|plan.bin|start_time_ns|pgpass|archive?(-+([0-9])).sqlite?(-wal|-shm|-journal))",
+    "nodes/@(cluster.key|plan.bin|start_time_ns|pgpass|archive?(-+([0-9])).sqlite?(-policy)?(-wal|-shm|-journal))",
     "nodes/@(gateway|desktop|client|relay)-+([0-9])?(.toml|.ready|.done|/*)",
     "tables/analysis.cbor",
     "nodes/@(endpoints|etcd|postgres|shard)?(/*)",

@@ -1,3 +1,4 @@
+#include "cli/admin_options.h"
 #include "cli/gateway_options.h"
 #include "core/base/invariant.h"
 #include "gateway/gateway_process.h"
@@ -8,6 +9,11 @@ namespace {
 struct GatewayOptions {
   GatewayConfigSources sources;
   bool should_only_validate = false;
+};
+
+struct RetirementOptions : AdminOptions {
+  GatewayId gateway_id = 0;
+  bool is_forced = false;
 };
 
 int run_gateway_command(const GatewayOptions& options) {
@@ -27,10 +33,22 @@ CommandAction define_gateway_options(CLI::App& command) {
   const auto options = std::make_shared<GatewayOptions>();
   add_gateway_options(command, options->sources);
   command.add_flag("--validate", options->should_only_validate, "Check the configuration and exit");
-  return [options] { return run_gateway_command(*options); };
+
+  const auto retirement = std::make_shared<RetirementOptions>();
+  CLI::App* retire = command.add_subcommand("retire", "Stop counting a gateway that will not return in majorities");
+  add_integer_option<GatewayId>(*retire, "ID", retirement->gateway_id, "Gateway id")->required();
+  retire->add_flag("--force", retirement->is_forced, "Do without a majority; the gateway must not be running");
+  retirement->add_options(*retire);
+  return [options, retirement, retire] {
+    if (!retire->parsed()) return run_gateway_command(*options);
+    if (retirement->config_file.empty()) retirement->config_file = options->sources.config_file;
+    return retirement->run_operation([&](AdminClient& client) {
+      request_retirement(client, retirement->gateway_id, retirement->is_forced, retirement->format);
+    });
+  };
 }
 
-const CommandRegistration kGatewayCommand("gateway", "Run a gateway", define_gateway_options);
+const CommandRegistration kGatewayCommand("gateway", "Run a gateway, or retire one", define_gateway_options);
 
 }  // namespace
 }  // namespace vuora

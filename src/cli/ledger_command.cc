@@ -4,7 +4,7 @@
 
 #include "cli/common_options.h"
 #include "gateway/admin/fleet_ledger.h"
-#include "gateway/archive/archive_migration.h"
+#include "gateway/archive/archive_list.h"
 #include "gateway/archive/ledger_table.h"
 #include "gateway/ledger_peer_list.h"
 #include "platform/io/clock.h"
@@ -93,16 +93,15 @@ CommandAction define_options(CLI::App& command) {
     std::optional<GatewayConfig> config;
     if (query.sources.archive.empty() && query.sources.data_directories.empty()) {
       config = load_gateway_config({options->config_file});
-      check_archive_migration({.data_directory = config->data_directory,
-                               .archive = config->archive,
-                               .gateway_id = config->core.gateway_id,
-                               .log_retention = std::chrono::days{config->log_retention_days},
-                               .archive_retention = std::chrono::days{config->archive_retention_days}},
-                              create_peer_lister([&] { return list_ledger_peers(*config); }));
       query.sources.archive = config->archive;
       if (has_ledger_directory(config->data_directory)) query.sources.data_directories = {config->data_directory};
     }
     if (options->shows_history) query.group_by.insert(GroupColumn::minute);
+    // Before the gateway's first start with a new archive, that may not exist yet.
+    if (!query.sources.archive.empty()) {
+      check_previous_archives(query.sources.archive, query.sources.get_sql_options(),
+                              config ? std::vector{config->data_directory} : std::vector<std::filesystem::path>{});
+    }
     validate_ledger_query(query);
     print_ledger(*options, config);
     return 0;

@@ -7,7 +7,6 @@
 #include "core/base/overloaded.h"
 #include "core/protocol/hex.h"
 #include "gateway/admin/fleet_ledger.h"
-#include "gateway/admin/policy_archive.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
@@ -28,9 +27,6 @@ LedgerServiceConfig create_ledger_config(const GatewayConfig& config, LedgerPush
                              .log_retention = std::chrono::days{config.log_retention_days},
                              .client_address = config.client.get_advertised_address(),
                              .copy_urgent_entries = std::bind_front(&LedgerPusher::queue_entries, &pusher)};
-  ledger.leave_database = [location = config.archive, id = ledger.gateway_id](const std::string& previous_location) {
-    withdraw_policy_writers(previous_location, location, id);
-  };
   if (config.archive_retention_days > 0) ledger.archive_retention = std::chrono::days{config.archive_retention_days};
   return ledger;
 }
@@ -65,7 +61,7 @@ HttpServerConfig prepare_admin_config(const GatewayConfig& config) {
 GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& create_tracer, LogQueue& audit_output)
     : core_config_(config.core),
       audit_log_(config.core.gateway_id, audit_output),
-      policy_(config.key_file, config.data_directory / "policy"),
+      policy_(config.key_file),
       fleet_(config.get_local_member()),
       ledger_(create_ledger_config(config, ledger_pusher_)),
       status_service_(*this, fleet_, policy_, ledger_) {
@@ -85,11 +81,9 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
       return kMemberSaveInterval;
     });
   }
-  peer_lister_guard_ = {nullptr, [this](void*) { ledger_.set_peer_lister({}); }};
-  ledger_.set_peer_lister(create_peer_lister([this] { return GatewayNode::list_ledger_peers(); }));
   // A restarted or wiped gateway learns the revocations before it accepts a session.
-  replicator_.emplace(policy_, fleet_, !directory_.has_value(), config.archive,
-                      [this](std::optional<SessionId> session_id) { data_plane_->check_access(session_id); });
+  policy_service_.emplace(policy_, fleet_,
+                          PolicyServiceConfig{config.data_directory, config.archive, directory_.has_value()});
   data_plane_.emplace(create_data_plane_config(config, create_tracer, audit_log_), policy_, ledger_.get_sink());
   {
     const std::scoped_lock lock(publication_mutex_);  // The gossip's thread publishes at once.
@@ -108,17 +102,20 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
 
 GatewayNode::~GatewayNode() {
   is_stopping_ = true;
-  if (peer_monitor_ && replicator_->update_holders().includes_other_host()) peer_monitor_->announce_stop();
+  // A gateway that has left etcd may never return, whereas a static list still names it.
+  if (directory_) policy_service_->leave_members();
 }
 
 void GatewayNode::poll_directory() {
+  if (policy_service_) policy_service_->check_shared_archive();
   if (!directory_) return;
   const bool is_connected = directory_->is_connected();
   directory_->poll_members(std::bind_front(&GatewayNode::set_members, this));
   if (!policy_.is_synchronized()) {
     fleet_.set_policy_holders(directory_->get_policy_holders());
   } else {
-    directory_->set_policy_holders(policy_.get_entry_count() > 0 ? replicator_->list_holders() : std::set<GatewayId>{});
+    directory_->set_policy_holders(policy_.get_table().count_entries() > 0 ? policy_service_->get_member_ids()
+                                                                           : std::set<GatewayId>{});
   }
   fleet_.set_current(is_connected);
   ledger_peers_->set_directory_connected(is_connected);
@@ -129,8 +126,7 @@ std::vector<FleetMember> GatewayNode::list_ledger_peers() const {
 }
 
 void GatewayNode::reload_config(const GatewayConfig& config) {
-  policy_.load_key_file(config.key_file);
-  replicator_->handle_key_file_reload();
+  policy_service_->reload_key_file(config.key_file);
   if (directory_) {
     directory_->set_static_members(config.gateways);
   } else {
@@ -162,8 +158,9 @@ GatewaySnapshot GatewayNode::take_snapshot() {
 
 GatewaySnapshot GatewayNode::create_snapshot() {
   auto health = ledger_.get_health();
-  if (health.disk.current_error.empty()) health.disk.current_error = replicator_->get_disk_error();
-  if (health.archive.current_error.empty()) health.archive.current_error = replicator_->get_archive_error();
+  const PolicyHealth policy_health = policy_service_->get_health();
+  if (health.disk.current_error.empty()) health.disk.current_error = policy_health.disk_error;
+  if (health.archive.current_error.empty()) health.archive.current_error = policy_health.database_error;
   return {.config = core_config_,
           .status = data_plane_->get_status(),
           .ledger = ledger_.get_totals(),
@@ -171,9 +168,11 @@ GatewaySnapshot GatewayNode::create_snapshot() {
           .member_count = fleet_.get_member_count(),
           .is_directory_connected = !directory_ || directory_->is_connected(),
           .is_policy_synchronized = policy_.is_serving(),
-          .awaited_gateway_ids = replicator_->list_awaited_peers(),
-          .policy_entry_count = policy_.get_entry_count(),
-          .policy_reconciliation_age = replicator_->get_reconciliation_age(),
+          .awaited_gateway_ids = policy_health.awaited_ids,
+          .policy_member_ids = policy_service_->get_member_ids(),
+          .policy_revision = policy_health.revision,
+          .policy_entry_count = policy_.get_table().count_entries(),
+          .policy_reconciliation_age = policy_health.lease_age,
           .dials = data_plane_->get_dial_counters()};
 }
 
@@ -185,7 +184,6 @@ void GatewayNode::start_drain() {
 void GatewayNode::set_members(const std::vector<FleetMember>& members) {
   const bool had_peers = fleet_.get_member_count() > 1;
   fleet_.set_members(members, directory_.has_value());
-  if (replicator_) replicator_->update_holders();
   if (ledger_peers_) ledger_peers_->add_members(fleet_.get_members());
   if (member_save_task_) member_save_task_->request_iteration();
   if (!had_peers && members.empty()) return;
@@ -205,8 +203,7 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
                               .data_directories = {config.data_directory},
                               .is_cancelled = [this] { return is_stopping_.load(); }};
   const Overloaded peer_handlers{
-      [this](const PolicyPush& push) { return replicator_->handle_push(push); },
-      [this](const PolicyPull& pull) { return replicator_->handle_pull(pull); },
+      [this](const PolicyCall& call) { return policy_service_->handle_call(call); },
       [this, sources](const LedgerRequest& request) {
         return answer_ledger_request(sources, ledger_.get_archive_identity(), request);
       },
@@ -228,6 +225,9 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
   peer_server_.emplace(config.peer.bind_address, config.core.gateway_id, policy_,
                        [peer_handlers](const PeerRequest& request) { return std::visit(peer_handlers, request); });
 
+  enforcer_guard_ =
+      policy_service_->start_serving([this](std::optional<SessionId> id) { data_plane_->check_access(id); });
+
   HttpRoutes routes = status_service_.create_monitoring_routes(is_loopback_address(config.admin.bind_address));
   routes.merge(status_service_.create_status_routes());
   const auto has_session = [this](SessionId session_id) {
@@ -235,7 +235,7 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
       return session.session_id == session_id && (session.is_desktop_attached || session.is_client_attached);
     });
   };
-  routes.merge(session_control_.emplace(policy_, *replicator_, audit_log_, has_session).create_routes());
+  routes.merge(session_control_.emplace(policy_, *policy_service_, audit_log_, has_session).create_routes());
   admin_server_.emplace(prepare_admin_config(config), std::move(routes));
   if (!config.metrics_bind_address.empty()) {
     metrics_server_.emplace(HttpServerConfig{config.metrics_bind_address},

@@ -24,7 +24,8 @@ class GatewayNode final : public ManagedGateway {
   GatewayNode(const GatewayConfig& config, const TracerFactory& create_tracer, LogQueue& audit_output);
   ~GatewayNode() override;
 
-  /// Applies the directory's changes. Call it periodically. Performs no I/O.
+  /// Applies the directory's changes. Call it periodically. Performs no I/O. Throws InputError if the gateway must
+  /// exit, because it does not share the fleet's archive.
   void poll_directory();
   /// Applies the key file and the static gateway list. Changes nothing if it throws.
   void reload_config(const GatewayConfig& config);
@@ -60,8 +61,7 @@ class GatewayNode final : public ManagedGateway {
   MirrorSender mirror_sender_{fleet_, policy_, [this] { return ledger_.read_slot_entries(); },
                               [this] { ledger_.handle_mirror_interruption(); }};
   std::optional<LedgerPeerList> ledger_peers_;  // Only with etcd.
-  std::shared_ptr<void> peer_lister_guard_;     // Ends the ledger's calls of list_ledger_peers.
-  std::optional<PolicyReplicator> replicator_;
+  std::optional<PolicyService> policy_service_;
   std::optional<DataPlane> data_plane_;
   std::mutex publication_mutex_;
   // A gateway that knows only itself must not replace the list that its sessions already have.
@@ -74,6 +74,7 @@ class GatewayNode final : public ManagedGateway {
   StatusService status_service_;
   std::optional<SessionControl> session_control_;
   std::optional<PeerServer> peer_server_;
+  std::shared_ptr<void> enforcer_guard_;  // Ends the policy service's calls of the data plane.
   std::optional<HttpServer> admin_server_;
   std::optional<HttpServer> metrics_server_;
 };

@@ -11,21 +11,23 @@
 namespace vuora {
 namespace {
 
-void check_policy_entries(const std::vector<PolicyEntry>& entries) {
+/// A block's hash would stop the fuzzer, so the changes get a valid one.
+void check_policy_update(const LogUpdate& update, const PolicyChanges& changes) {
   PolicyTable table;
-  PolicyTable reversed_table;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    table.merge_entry(entries[index]);
-    reversed_table.merge_entry(entries[entries.size() - 1 - index]);
-  }
-  check_property(table.get_digests() == reversed_table.get_digests(), "the digests depend on the merge order");
-  const std::vector<KeyState> keys = derive_key_states({ClusterKey{}}, table);
-  for (const PolicyEntry& entry : entries) {
-    static_cast<void>(table.has_applied_entry(entry));  // All that a HostChangeRecord does with its decoded entry.
+  PolicyLog log(table, {});
+  log.apply_update(update);
+  log.apply_update({.blocks = {log.create_block(changes, {1, 1, 1})}});
+  const std::vector<KeyState> keys = derive_key_states({ClusterKey{}}, table, {});
+  for (const PolicyEntry& entry : table.export_decisions().entries) {
     // The wall clock is never negative, nor near the largest WallTime.
     const WallTime now = std::clamp(entry.get_time(), WallTime{}, WallTime::max() - 24h);
-    static_cast<void>(decide_access({.session_id = entry.subject_id}, keys, table, now));
+    static_cast<void>(decide_access({.session_id = entry.subject_id}, keys, table, now, {}));
   }
+  PolicyTable copied_table;
+  PolicyLog(copied_table, {}).apply_update(log.create_snapshot());
+  check_property(
+      log.get_position().is_empty() || copied_table.export_decisions().entries == table.export_decisions().entries,
+      "a snapshot changed the entries");
 }
 
 }  // namespace
@@ -62,9 +64,12 @@ void fuzz_token_identity(ByteView input) {
 
 void fuzz_peer_message(ByteView input) {
   if (const auto request = Decoder(input).decode_value<PeerRequest>()) {
-    if (const auto* push = std::get_if<PolicyPush>(&*request)) check_policy_entries(push->entries);
+    if (const auto* call = std::get_if<PolicyCall>(&*request))
+      check_policy_update(call->request.update, call->request.forwarded.changes);
   }
-  if (const auto reply = Decoder(input).decode_value<PeerReply>()) check_policy_entries(reply->entries);
+  if (const auto reply = Decoder(input).decode_value<PeerReply>(); reply && reply->policy)
+    check_policy_update(reply->policy->update, {});
+  if (const auto changes = Decoder(input).decode_value<PolicyChanges>()) check_policy_update({}, *changes);
 }
 
 }  // namespace vuora

@@ -3,7 +3,9 @@
 #include "core/ledger/log_storage.h"
 #include "core/ledger/slot_table.h"
 #include "core/session/endpoint/record_store.h"
-#include "gateway/admin/policy_archive.h"
+#include "gateway/admin/legacy_policy.h"
+#include "gateway/admin/policy_file.h"
+#include "gateway/admin/sealed_row.h"
 #include "gateway/archive/archive_schema.h"
 #include "gateway/archive/ledger_clock.h"
 #include "platform/io/key_file.h"
@@ -13,23 +15,9 @@
 namespace vuora {
 namespace {
 
-PolicyStore open_policy_store(const std::filesystem::path& directory) {
-  create_directories(directory);
-  write_key_file(directory / "cluster.key", {ClusterKey{.key_id = 1, .secret = {1}}});
-  return {directory / "cluster.key", directory};
-}
-
 void apply_xor_mask(std::span<std::uint8_t> bytes, ByteView mask) {
   for (std::size_t index = 0; index < std::min(bytes.size(), mask.size()); ++index) bytes[index] ^= mask[index];
 }
-
-/// Describes a row that is derived from the archive's one authentic row.
-struct ChangedPolicyRow {
-  std::int64_t bucket_index = 0;
-  /// With 64 bits, comparison tracing could find the tag of an empty bucket, which equals an older, authentic archive.
-  std::uint8_t digest_tag_mask = 0;
-  std::optional<std::uint8_t> size;
-};
 
 /// A row of `ledger_minutes` with one record.
 class RecordRow final : public SqlRow {
@@ -103,44 +91,23 @@ void fuzz_retention_clock(ByteView input) {
 void fuzz_policy_files(ByteView input) {
   if (input.empty()) return;
   const TemporaryDirectory directory;
-  write_text_file(directory.get_path() / (input.front() == 'm' ? "synchronized" : "bucket-00.v1"),
-                  view_as_text(input.subspan(1)));
-  check_property(!open_policy_store(directory.get_path()).is_synchronized(), "a file made the table synchronized");
+  const std::filesystem::path policy_directory = directory.get_path() / "policy";
+  create_directory(policy_directory);
+  const char* name = input.front() == 'm' ? "synchronized" : input.front() == 'l' ? "log.v1" : "bucket-00.v1";
+  write_text_file(policy_directory / name, view_as_text(input.subspan(1)));
+  const DiskState state = PolicyFile(directory.get_path(), "").load_log([](const LogUpdate&) {});
+  check_property(state.trust != DiskTrust::complete, "a file alone made the disk trusted");
+  static_cast<void>(read_legacy_files(policy_directory));
 }
 
-/// The input is a ChangedPolicyRow, and then a mask for its sealed entries.
+/// The input is a row, and also a mask for an authentic one.
 void fuzz_policy_archive(ByteView input) {
-  Decoder decoder(input);
-  const auto change = decoder.decode_value<ChangedPolicyRow>();
-  if (!change) return;
-  const TemporaryDirectory directory;
-  const std::string archive = directory.get_path() / "archive.sqlite";
-  PolicyStore running = open_policy_store(directory.get_path() / "running");
-  running.merge_entries(
-      std::array{PolicyEntry{.kind = PolicyKind::key_rotation, .subject_id = 2, .secret = Secret{2}}});
-  running.mark_synchronized();
-  reconcile_policy_archive(archive, running, 0);
-
-  const auto connection = open_sql_connection(archive, {.is_writer = true});
-  SqlValues values;
-  connection->execute_statement(
-      "SELECT key_tag, entries, digest_tag FROM policy_buckets WHERE bucket_index = 0", {}, [&](const SqlRow& row) {
-        const ByteView authentic_bytes = row.get_bytes(1);
-        ByteVector bytes(authentic_bytes.begin(), authentic_bytes.end());
-        if (change->size) bytes.resize(*change->size);
-        apply_xor_mask(bytes, decoder.get_remaining_bytes());
-        values = {row.get_integer(0), change->bucket_index, row.get_integer(2) ^ change->digest_tag_mask, bytes};
-      });
-  connection->execute_statement("REPLACE INTO policy_buckets VALUES (?, ?, ?, ?)", values, {});
-
-  const PolicyTable::Digests digests = running.get_digests();
-  PolicyStore wiped = open_policy_store(directory.get_path() / "wiped");
-  const bool is_trusted = reconcile_policy_archive(archive, wiped, 1) != ArchivedPolicy::incomplete;
-  check_property(!is_trusted || wiped.get_digests() == digests, "an archive with a changed table is complete");
-  reconcile_policy_archive(archive, running, 0);
-  check_property(
-      reconcile_policy_archive(archive, wiped, 1) == ArchivedPolicy::complete && wiped.get_digests() == digests,
-      "a synchronized gateway did not repair the archive");
+  const std::array keys{ClusterKey{.key_id = 1, .secret = {1}}, ClusterKey{.key_id = 2, .secret = {2}}};
+  check_property(!open_row(keys, input), "a row opens without having been sealed");
+  const ByteVector plaintext{1, 2, 3};
+  ByteVector row = seal_row(keys, plaintext);
+  apply_xor_mask(row, input);
+  check_property(open_row(keys, row).value_or(plaintext) == plaintext, "a changed row opens with other content");
 }
 
 }  // namespace vuora

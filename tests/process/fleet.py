@@ -172,12 +172,6 @@ class Fleet:
     def start_gateways(self, count, **settings):
         return self.start_together([self.add_gateway(**settings) for _ in range(count)])
 
-    def start_hosts(self, count, **settings):
-        """Starts gateways that each have an SQLite archive of their own."""
-        return self.start_together(
-            [self.add_gateway(archive=f"archive-{index}.sqlite", **settings) for index in range(count)]
-        )
-
     def start_together(self, gateways):
         """Starts gateways that find each other through `etcd_endpoints`, or else through a static list."""
         for gateway in gateways:

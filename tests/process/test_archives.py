@@ -1,4 +1,4 @@
-"""Archives as operators deploy them: an SQLite file on each host, and PostgreSQL behind PgBouncer."""
+"""Archives as operators deploy them: a shared SQLite file, and PostgreSQL behind PgBouncer."""
 
 import os
 import signal
@@ -19,13 +19,13 @@ CREATE FUNCTION record_commit() RETURNS TRIGGER LANGUAGE plpgsql AS $$ BEGIN
 END $$;
 CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT OR UPDATE ON ledger_connections
   INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION record_commit();
-CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT OR UPDATE ON policy_buckets
+CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT OR UPDATE ON policy_head
   INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION record_commit();
 """
 
 
 def test_ledger_of_a_wiped_host_includes_what_the_other_hosts_hold(fleet, open_session):
-    gateways = fleet.start_hosts(3)
+    gateways = fleet.start_gateways(3)
     session = open_session(gateways, 1)
     session.wait_for_frames(30)
     wiped = gateways[session.desktop.gateway_id]
@@ -33,26 +33,24 @@ def test_ledger_of_a_wiped_host_includes_what_the_other_hosts_hold(fleet, open_s
     session.wait_for_frames(10)
     wiped.stop_process(signal.SIGKILL)
     wiped.wipe_data()
-    (fleet.directory / wiped.settings["archive"]).unlink()
     others = [gateway for gateway in gateways if gateway is not wiped]
     query = ("--gateway", wiped.gateway_id, "--group-by", "gateway")
     logs = ("--data-directory", *(gateway.data_directory for gateway in others))
     wait_until(lambda: sum(row["sent_bytes"] for row in query_ledger(*query, *logs)) >= sent_bytes)
     session.close()
     wiped.start_process()
-    wait_until((fleet.directory / wiped.settings["archive"]).exists)
     assert wiped.run_command("ledger", *query) == query_ledger(*query, *logs)
 
-    others[0].stop_process()
+    others[0].stop_process(signal.SIGKILL)
     result = run_vuora("ledger", "--config", wiped.config_file, *query, check=False)
     assert (result.returncode, result.stdout) == (3, "")
     assert f"lack the records of gateway {others[0].gateway_id} (" in result.stderr
 
 
 def test_ledger_names_a_host_that_has_left_etcd(etcd, fleet):
-    local, departed = fleet.start_hosts(2, etcd_endpoints=etcd.urls)
+    local, departed = fleet.start_gateways(2, etcd_endpoints=etcd.urls)
     wait_until(lambda: local.get_member_ids() == [0, 1])
-    departed.stop_process()
+    departed.stop_process(signal.SIGKILL)
     wait_until(lambda: local.get_member_ids() == [0])
     assert "lack the records of gateway 1 (" in run_vuora("ledger", "--config", local.config_file, check=False).stderr
 
@@ -93,7 +91,7 @@ def test_every_write_through_pgbouncer_commits_synchronously(postgres, pooler_ur
     open_session([gateway], 1).wait_for_frames()
     assert gateway.call_api("POST", "/v1/sessions/1/revoke")["archived"]
     gateway.stop_process()
-    assert set(run_sql("SELECT * FROM commits")) == {"ledger_connections|local|15s", "policy_buckets|local|15s"}
+    assert set(run_sql("SELECT * FROM commits")) == {"ledger_connections|local|15s", "policy_head|local|2s"}
     assert gateway.run_command("ledger")[-1]["sent_datagrams"] > 0
 
 

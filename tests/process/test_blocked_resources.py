@@ -43,8 +43,11 @@ def test_blocked_standard_error_stops_no_request_and_loses_no_audit_line(fleet):
     assert [line["session_id"] for line in lines if "event" in line] == list(range(101))
 
 
-def test_stop_cancels_a_peers_query_of_a_locked_archive(fleet):
-    gateway, peer = fleet.start_hosts(2)
+def test_stop_cancels_a_peers_query_of_a_locked_archive(postgres, fleet):
+    (gateway,) = fleet.start_gateways(1)
+    peer = fleet.add_gateway(archive=postgres.urls[0])  # As during a change of `archive`.
+    peer.write_config(fleet.gateways)
+    peer.start_process()
     peer.run_command("ledger")
     with contextlib.closing(sqlite3.connect(fleet.directory / gateway.settings["archive"], timeout=30)) as blocker:
         blocker.execute("BEGIN EXCLUSIVE")
@@ -59,7 +62,7 @@ def test_gateway_survives_its_thread_limit(fleet):
         pytest.skip("only root can run the gateway as another user")
     # RLIMIT_NPROC does not apply to root. The capability gives access to the test's files.
     as_user = ["setpriv", "--reuid=54321", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
-    gateway, *peers = (fleet.add_gateway(archive=f"archive-{index}.sqlite") for index in range(3))
+    gateway, *peers = (fleet.add_gateway() for _ in range(3))
     gateway.command_prefix = as_user
     fleet.start_together([gateway, *peers])
     run_program(*as_user, "prlimit", "--pid", gateway.process.pid, "--nproc=1:")
@@ -127,8 +130,8 @@ def test_drain_waits_for_a_paused_peer(fleet, open_session):
     assert "stopping with 0 active sessions" in primary.log_file.read_text()
 
 
-def test_changes_do_not_queue_behind_a_silent_gateway(fleet):
-    origin, other, silent = fleet.start_hosts(3)
+def test_changes_do_not_queue_behind_a_silent_gateway(postgres, fleet):
+    origin, other, silent = fleet.start_gateways(3, archive=postgres.urls[0])
     silent.suspend_process()
     with concurrent.futures.ThreadPoolExecutor(100) as executor:
         requests = []

@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -32,6 +33,12 @@ def kill_gateways(gateways):
 def wipe_host(fleet, gateway):
     gateway.wipe_data()
     for path in fleet.directory.glob(gateway.settings["archive"] + "*"):
+        path.unlink()
+
+
+def erase_host_marks():
+    """Has a reboot's effect on the test's own /dev/shm."""
+    for path in Path("/dev/shm").glob("vuora-policy-*"):
         path.unlink()
 
 
@@ -91,8 +98,9 @@ def test_restored_postgres_archive_has_no_vote(postgres, fleet, backup_kind):
 @pytest.mark.parametrize("uses_etcd", [False, True])
 def test_majority_of_empty_disks_waits_for_the_last_copy(request, fleet, uses_etcd):
     settings = {"etcd_endpoints": request.getfixturevalue("etcd").urls} if uses_etcd else {}
-    *wiped, holder = fleet.start_hosts(3, **settings)
+    *wiped, holder = fleet.start_gateways(3, **settings)
     wait_until(lambda: all(len(gateway.get_member_ids()) == 3 for gateway in fleet.gateways))
+    wait_until(lambda: holder.get_status()["policy_members"] == "0 1 2")
     token = revoke_session(holder)
 
     def read_directory(key):
@@ -105,6 +113,7 @@ def test_majority_of_empty_disks_waits_for_the_last_copy(request, fleet, uses_et
         wait_until(lambda: not any(map(read_directory, range(3))))
     for gateway in wiped:
         wipe_host(fleet, gateway)
+    for gateway in wiped:
         gateway.start_process()
     assert_catching_up(wiped, token, "2")
     holder.start_process()
@@ -131,10 +140,13 @@ def test_only_gateway_restarts_without_its_archive_only_on_a_current_disk(postgr
 
 
 @pytest.mark.sanitizer
-def test_operator_ends_the_wait_for_a_lost_host(fleet, open_session):
-    *survivors, _ = fleet.start_hosts(3)
+def test_operator_ends_the_wait_for_a_lost_host(postgres, fleet, open_session):
+    *survivors, _ = fleet.start_gateways(3, archive=postgres.urls[0])
     token = revoke_session(survivors[0])
     kill_gateways(fleet.gateways)
+    postgres.apply_action("stop")
+    erase_host_marks()
+    postgres.apply_action("start")
     for gateway in survivors:
         gateway.start_process()
     assert_catching_up(survivors, token, "2")

@@ -104,7 +104,8 @@ def test_gateway_with_a_slow_clock_ends_an_offline_token_that_only_its_peer_has_
     token = issue_offline_token()
     peer.call_api("POST", "/v1/tokens/renew", token=token)
     host.gateway.call_api("POST", "/v1/sessions/7/end")
-    assert [host.get_refusal(token), host.get_refusal(issue_offline_token())] == ["session_ended", ""]
+    wait_until(lambda: host.get_refusal(token) == "session_ended")
+    assert host.get_refusal(issue_offline_token()) == ""
 
 
 @pytest.mark.parametrize(("rotation_offset", "later_offset"), [("+0d", "-1h"), ("+4d", "+0d")])

@@ -10,7 +10,7 @@ from lab import query_ledger, wait_until
 
 @pytest.mark.parametrize("reason", ["session_ended", "session_revoked", "replaced", "token_expired", "key_retired"])
 def test_standby_holds_the_final_record(fleet, open_session, reason):
-    gateways = fleet.start_hosts(2)
+    gateways = fleet.start_gateways(2)
     tokens = gateways[0].run_command("token", "--session", 1, "--lifetime-s", 6 if reason == "token_expired" else 600)
     session = open_session(gateways, tokens=tokens)
     session.wait_for_frames(30)
@@ -40,7 +40,7 @@ def test_standby_holds_the_final_record(fleet, open_session, reason):
 
 @pytest.mark.parametrize("action", ["end", "revoke"])
 def test_session_that_is_closed_without_a_standby_hands_its_record_to_another_gateway(fleet, open_session, action):
-    gateways = fleet.start_hosts(3)
+    gateways = fleet.start_gateways(3)
     session = open_session(gateways, 1)
     session.wait_for_frames(30)
     primary = gateways[session.desktop.gateway_id]

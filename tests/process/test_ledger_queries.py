@@ -17,10 +17,10 @@ def stream_session(gateways, open_session):
 
 
 def test_new_gateway_names_a_host_that_left_before_it_joined(etcd, fleet, open_session):
-    departed = stream_session(fleet.start_hosts(2, etcd_endpoints=etcd.urls), open_session)
+    departed = stream_session(fleet.start_gateways(2, etcd_endpoints=etcd.urls), open_session)
     wait_until(lambda: run_etcdctl(etcd.urls[0], "get", f"/vuora/gateways/ledger_peers/{departed.gateway_id}"))
-    departed.stop_process()
-    added = fleet.add_gateway(archive="added.sqlite", etcd_endpoints=etcd.urls)
+    departed.stop_process(signal.SIGKILL)
+    added = fleet.add_gateway(etcd_endpoints=etcd.urls)
     added.start_process()
     gap = f"the records of gateway {departed.gateway_id} ("
     wait_until(lambda: gap in added.call_api("GET", "/v1/sessions/1")["history_warning"])
@@ -46,14 +46,14 @@ def test_shared_archive_covers_a_stopped_gateway_but_not_a_killed_one(fleet, ope
     assert local.run_command("ledger") == query_ledger("--data-directory", primary.data_directory, local.data_directory)
 
 
-def test_orderly_stop_does_not_cover_a_later_run_without_the_shared_archive(fleet):
+def test_orderly_stop_does_not_cover_a_later_run_without_the_shared_archive(postgres, fleet):
     local, peer = gateways = fleet.start_gateways(2)
     run_list = local.data_directory / "gateway_runs.v1"
     wait_until(lambda: run_list.exists() and run_list.read_bytes()[0] == len(gateways))
     peer.stop_process()
     assert local.run_command("ledger") == []
     first_runs = run_list.read_bytes()
-    peer.settings["archive"] = "other.sqlite"
+    peer.settings["archive"] = postgres.urls[0]
     peer.write_config(gateways)
     peer.start_process()
     wait_until(lambda: run_list.read_bytes() != first_runs)
@@ -63,7 +63,7 @@ def test_orderly_stop_does_not_cover_a_later_run_without_the_shared_archive(flee
 
 
 def test_gateway_on_postgres_includes_the_peers_on_sqlite(postgres, fleet, open_session):
-    gateways = fleet.start_hosts(2)
+    gateways = fleet.start_gateways(2)
     primary = stream_session(gateways, open_session)
     wait_until(lambda: {row["record"] for row in primary.run_command("ledger")} == {"complete"})
     added = fleet.add_gateway(archive=postgres.urls[0])
@@ -100,7 +100,7 @@ def test_unsaved_entries_keep_their_minute(postgres, fleet, open_session):
         gateway.stop_process()
 
 
-def test_session_status_warns_until_the_previous_archive_is_copied(fleet):
+def test_session_status_warns_until_the_previous_archive_is_discarded(fleet):
     (gateway,) = fleet.start_gateways(1)
     gateway.stop_process()
     previous_archive = fleet.directory / gateway.settings["archive"]
@@ -110,6 +110,8 @@ def test_session_status_warns_until_the_previous_archive_is_copied(fleet):
     gateway.start_process()
     command = ("status", "--session", 1, "--format", "csv", "--config", gateway.config_file)
     result = run_vuora(*command, check=False)
-    assert result.returncode == 3 and "has yet to copy its previous archive" in result.stderr
-    previous_archive.unlink()
-    wait_until(lambda: "history_warning" not in gateway.call_api("GET", "/v1/sessions/1"))
+    assert result.returncode == 3 and "lacks the history in the previous archive" in result.stderr
+    result = run_vuora("archive", "copy", "--from", previous_archive, "--config", gateway.config_file, check=False)
+    assert result.returncode == 3 and "not a database" in result.stderr
+    wait_until(lambda: "discarded" in run_vuora("archive", "discard", "--config", gateway.config_file).stdout)
+    assert "history_warning" not in gateway.call_api("GET", "/v1/sessions/1")

@@ -42,7 +42,9 @@ def test_move_to_postgres_keeps_history_that_only_sqlite_has(postgres, fleet, op
     result = run_vuora("ledger", "--config", gateway.config_file, check=False)
     assert result.returncode == 3 and "archive.sqlite" in result.stderr
     gateway.start_process()
-    wait_until(lambda: run_vuora("ledger", "--config", gateway.config_file, check=False).returncode == 0)
+    wait_until(lambda: "`archive` has changed" in gateway.log_file.read_text())
+    assert run_vuora("ledger", "--archive", postgres.urls[0], check=False).returncode == 3
+    run_vuora("archive", "copy", "--from", fleet.directory / "archive.sqlite", "--config", gateway.config_file)
     assert rows and gateway.run_command("ledger", "--history") == rows
 
 
@@ -103,7 +105,7 @@ def stream_and_kill_all(tokens, gateways):
 
 
 def test_host_that_is_lost_with_both_endpoints_leaves_its_counts_on_another(fleet):
-    gateways = fleet.start_hosts(2)
+    gateways = fleet.start_gateways(2)
     run_killed_process(stream_and_kill_all, gateways)
     wait_until(lambda: any(gateway.process.poll() is not None for gateway in gateways))
     (survivor,) = (gateway for gateway in gateways if gateway.process.poll() is None)
@@ -115,7 +117,7 @@ def test_host_that_is_lost_with_both_endpoints_leaves_its_counts_on_another(flee
 
 
 def test_records_of_crashed_endpoints_reach_another_host(fleet):
-    gateways = fleet.start_hosts(2)
+    gateways = fleet.start_gateways(2)
     stream_and_kill_endpoints(gateways)
 
     def read_video_bytes(gateway):
@@ -127,13 +129,13 @@ def test_records_of_crashed_endpoints_reach_another_host(fleet):
 # A single gateway sends no list of addresses, so only its key identifies the fleet.
 @pytest.mark.parametrize("host_count", [1, 2])
 def test_restart_with_new_tokens_and_addresses_hands_over_the_state_files(fleet, open_session, host_count):
-    gateways = fleet.start_hosts(host_count)
+    gateways = fleet.start_gateways(host_count)
     stream_and_kill_endpoints(gateways)
     old_paths = list(Path(os.environ["XDG_STATE_HOME"]).glob("vuora/*.state"))
     for gateway in gateways:
         gateway.stop_process()
         shutil.rmtree(gateway.data_directory / "ledger")
-    for path in fleet.directory.glob("archive-*"):
+    for path in fleet.directory.glob("archive.sqlite*"):
         path.unlink()
     fleet.start_together(gateways)
 

@@ -59,7 +59,7 @@ def test_metrics_status_and_ledger_agree(fleet, open_session):
 
 def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_session, host_stalls):
     (primary,) = fleet.start_gateways(1, uplink_mbps=10)
-    gateway = fleet.add_gateway(archive="other.sqlite")  # It has neither the session nor the primary's archive.
+    gateway = fleet.add_gateway()  # It does not have the session.
     gateway.write_config([primary, gateway])
     gateway.start_process()
     session = open_session([primary], 1, frame_size=80_000)

@@ -1,22 +1,22 @@
-"""A confirmed change is on two hosts, follows every earlier one, and outlasts restores and key changes."""
+"""A confirmed change outlasts restores, key changes and a change of `archive`. tests/unit/core/policy has the search
+over partitions, restores and clocks."""
 
 import contextlib
-import functools
-import itertools
+import http.client
 import json
 import os
+import re
 import shutil
 import signal
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from fleet import allocate_address
 from lab import run_etcdctl, run_program, run_vuora, wait_until
-from test_broker import parse_address
-from test_catch_up import assert_revoked, kill_gateways, request_renewal, revoke_session, wipe_host
+from test_catch_up import assert_revoked, erase_host_marks, kill_gateways, request_renewal, revoke_session, wipe_host
 from test_clock_steps import SteppedGateway
 from test_session_control import wait_for_resumption_tokens
 
@@ -33,25 +33,6 @@ def reload_gateway(gateway):
     wait_until(lambda: gateway.log_file.read_text().count("reloaded ") > reload_count)
 
 
-def partition_fleet(fleet, *sides, keys=("peer_bind",), create_address=allocate_address):
-    """Gives each gateway other addresses, by default closed ports, for the `keys` of those on other sides."""
-    for side in sides:
-        for gateway in side:
-            gateway.write_config(fleet.gateways)
-            text = gateway.config_file.read_text()
-            for other, key in itertools.product(set(fleet.gateways) - set(side), keys):
-                text = text.replace(other.settings[key], create_address())
-            gateway.config_file.write_text(text)
-            reload_gateway(gateway)
-
-
-def open_silent_listener(exit_stack):
-    """Returns an address at which calls time out."""
-    address = allocate_address()
-    exit_stack.enter_context(socket.create_server(parse_address(address)))
-    return address
-
-
 def replace_key_file(fleet):
     """Returns the previous content."""
     key_file = fleet.directory / "cluster.key"
@@ -65,127 +46,14 @@ def run_sql(url, statements):
     run_program("psql", "--set=ON_ERROR_STOP=1", url, input=statements)
 
 
-def store_policy_tables(gateways):
-    wait_until(lambda: all(gateway.call_api("POST", "/v1/sessions/1/end")["archived"] for gateway in gateways))
-
-
-@pytest.mark.parametrize("case", ["first_on_empty_database", "first_on_copied_database", "last_on_database"])
-def test_archive_that_the_missing_gateways_do_not_use_has_no_vote(postgres, fleet, case):
-    """`absent` is the first gateway to move to a PostgreSQL database, or the last to leave it."""
-    url = postgres.urls[0]
-    is_last = case == "last_on_database"
-    absent, *holders = (
-        fleet.start_hosts(3) if case == "first_on_empty_database" else fleet.start_gateways(3, archive=url)
-    )
-    store_policy_tables(fleet.gateways)
-    if case == "first_on_copied_database":
-        run_sql(url, "CREATE DATABASE copy")
-        url = url.replace("/postgres?", "/copy?")
-        run_sql(url, run_program("pg_dump", postgres.urls[0]).stdout)
-    for gateway in holders if is_last else [absent]:
-        gateway.stop_process()
-        gateway.settings["archive"] = f"archive-{gateway.gateway_id}.sqlite" if is_last else url
-        gateway.write_config(fleet.gateways)
-        gateway.start_process()
-        wait_until(gateway.is_serving)
-        wait_until(lambda gateway=gateway: "holds all history" in gateway.log_file.read_text())
-    store_policy_tables([absent])
-    absent.stop_process()
-    token = revoke_session(holders[0])
-    kill_gateways(holders)
-    absent.start_process()
-    assert request_renewal(absent, token)[0] == 503
-
-
-def test_database_has_no_vote_beside_one_missing_gateway_that_can_confirm_with_another(etcd, postgres, fleet):
-    run_sql(postgres.urls[0], "CREATE DATABASE other")
-    absent, last = gateways = [
-        fleet.add_gateway(archive=url, etcd_endpoints=etcd.urls)
-        for url in (postgres.urls[0], postgres.urls[0].replace("/postgres?", "/other?"))
-    ]
-    fleet.start_together(gateways)
-    wait_until(lambda: absent.get_member_ids() == last.get_member_ids() == [0, 1])
-    store_policy_tables(gateways)
-    absent.stop_process()
-    wait_until(lambda: last.get_member_ids() == [1])
-    token = revoke_session(last)
-    kill_gateways([last])
-    absent.start_process()
-    assert request_renewal(absent, token)[0] == 503
-
-
-def test_database_keeps_its_vote_under_another_uri_and_regains_it_after_a_return(postgres, fleet):
-    gateways = fleet.start_gateways(3, archive=postgres.urls[0])
-    token = revoke_session(gateways[0])
-    for archive in ("other.sqlite", postgres.urls[0], postgres.urls[0] + "&connect_timeout=9"):
-        store_policy_tables(gateways)
-        for gateway in gateways[1:]:
-            gateway.stop_process()
-            gateway.log_file.write_text("")
-            gateway.settings["archive"] = archive
-            gateway.write_config(gateways)
-            gateway.start_process()
-            wait_until(lambda gateway=gateway: "holds all history" in gateway.log_file.read_text())
-    kill_gateways(gateways)
-    gateways[0].start_process()
-    assert_revoked(gateways[:1], token)
-
-
-def test_last_host_in_etcd_does_not_pass_for_the_whole_fleet(etcd, fleet):
-    last, stopped = fleet.start_hosts(2, etcd_endpoints=etcd.urls)
-
-    def read_directory(key):
-        return run_etcdctl(etcd.urls[0], "get", "--print-value-only", f"/vuora/gateways/{key}").strip()
-
-    def stop_peer():
-        wait_until(lambda: last.get_member_ids() == [0, 1])
-        stopped.stop_process()
-        wait_until(lambda: (last.data_directory / "policy/synchronized").read_text() == "\n")
-
-    wait_until(lambda: last.get_member_ids() == [0, 1])
-    token = revoke_session(last)
-    wait_until(lambda: read_directory("policy_holders") == "[0,1]")
-    stop_peer()
-    assert last.send_request("POST", "/v1/sessions/7/revoke")[0] == 503
-    last.stop_process()
-    last.start_process()
-    assert_revoked([last], token)
-    assert "start one of gateways [1]" in last.send_request("POST", "/v1/sessions/7/revoke")[1]
-
-    last.stop_process()
-    wipe_host(fleet, last)
-    assert_starts_catching_up(last)
-    assert last.get_status()["awaited_gateways"] == "1"
-    assert last.send_request("GET", "/v1/keys")[0] == 503
-    assert last.call_api("POST", "/v1/policy/accept")["skipped_gateways"] == "1"
-    last.call_api("POST", "/v1/sessions/7/revoke")
-
-
-def test_deleted_bucket_file_needs_the_archive(fleet):
-    (gateway,) = fleet.start_gateways(1)
-    token = revoke_session(gateway)
-    (bucket_file,) = gateway.data_directory.glob("policy/bucket-*")
-    gateway.call_api("POST", "/v1/sessions/8/end")
-    gateway.stop_process()
-    bucket_file.unlink()
-    archive = fleet.directory / "archive.sqlite"
-    moved_archive = archive.rename(fleet.directory / "moved.sqlite")
-    archive.mkdir()
-    assert_starts_catching_up(gateway)
-    gateway.stop_process()
-    archive.rmdir()
-    moved_archive.rename(archive)
-    gateway.start_process()
-    assert_revoked([gateway], token)
-
-
 def test_archive_follows_the_key_file_and_outdates_the_old_key(postgres, fleet):
     (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
     revoke_session(gateway)
+    query = ("psql", "-Atc", "SELECT key_digest FROM policy_head", postgres.urls[0])
+    old_digest = run_program(*query).stdout
     old_content = replace_key_file(fleet)
     reload_gateway(gateway)
-    query = "SELECT count(*) FROM policy_buckets WHERE digest_tag = -1"
-    wait_until(lambda: run_program("psql", "-Atc", query, postgres.urls[0]).stdout.strip() == "1")
+    wait_until(lambda: run_program(*query).stdout != old_digest)
     gateway.stop_process()
     gateway.wipe_data()
     gateway.start_process()
@@ -202,8 +70,6 @@ def test_only_gateway_with_a_new_key_serves_if_its_disk_matches_the_archive(flee
     (gateway,) = fleet.start_gateways(1)
     directory = gateway.data_directory / "policy"
     gateway.call_api("POST", "/v1/sessions/1/end")
-    fingerprints_file = directory / "archive_fingerprints.v1"
-    wait_until(fingerprints_file.exists)
     gateway.stop_process()
     snapshot = shutil.copytree(directory, fleet.directory / "snapshot")
     gateway.start_process()
@@ -232,40 +98,8 @@ def test_copy_of_a_database_has_no_vote(postgres, fleet):
         postgres.urls[0],
         "CREATE DATABASE copy TEMPLATE vuora; DROP DATABASE vuora; ALTER DATABASE copy RENAME TO vuora",
     )
+    erase_host_marks()
     assert_starts_catching_up(gateways[0])
-
-
-@pytest.mark.parametrize("is_partitioned", [False, True])
-def test_change_from_a_slow_clock_follows_one_that_its_gateway_missed(fleet, is_partitioned):
-    host = SteppedGateway(fleet, archive="slow.sqlite")
-    slow = host.gateway
-    slow.stop_process()
-    neighbor, *others = [fleet.add_gateway(archive=f"archive-{index}.sqlite") for index in range(3)]
-    fleet.start_together(fleet.gateways)
-    slow.call_api("POST", "/v1/sessions/1/end")
-    host.set_offset("-10m")
-    sides = ([slow, neighbor], others) if is_partitioned else ([slow], [neighbor, *others])
-    signing_key_ids = []
-    for path, name, values in (
-        ("/v1/sessions/7/weight", "weight", (5, 9)),
-        ("/v1/keys/rotate", "overlap_s", (3600, 0)),
-    ):
-        partition_fleet(fleet, *sides)
-        others[0].call_api("POST", path, **{name: values[0]})
-        signing_key_ids.append(others[0].call_api("GET", "/v1/keys")[0]["key_id"])
-        if not is_partitioned:
-            slow.write_config(fleet.gateways)
-            reload_gateway(slow)
-        slow.call_api("POST", path, **{name: values[1]})
-    partition_fleet(fleet, fleet.gateways)
-    for gateway in fleet.gateways:
-        wait_until(lambda gateway=gateway: len(gateway.call_api("GET", "/v1/keys")) == 3)
-        assert gateway.call_api("GET", "/v1/keys")[0]["key_id"] not in signing_key_ids
-        wait_until(lambda gateway=gateway: gateway.call_api("POST", "/v1/tokens", session_id=7)[0]["weight"] == 9)
-
-
-def issue_token(gateway):
-    return gateway.call_api("POST", "/v1/tokens", session_id=7)[0]
 
 
 @contextlib.contextmanager
@@ -281,173 +115,10 @@ def pause_gateways(gateways):
             gateway.process.send_signal(signal.SIGCONT)
 
 
-@pytest.mark.parametrize("silent_count", [1, 2])
-def test_pending_change_does_not_pass_the_changes_and_tokens_that_follow_its_effect(fleet, silent_count):
-    origin, peer, *others = fleet.start_hosts(1 + 2 * silent_count)
-    with pause_gateways(others[:silent_count]), ThreadPoolExecutor() as executor:
-        first_token = issue_token(origin)
-        request = executor.submit(origin.call_api, "POST", "/v1/sessions/7/end")
-        wait_until(lambda: request_renewal(origin, first_token["token"])[0] == 403)
-        token = issue_token(origin)["token"]
-        request.result()
-        assert request_renewal(origin, token)[0] == 200
-
-        request = executor.submit(origin.call_api, "POST", "/v1/sessions/7/weight", weight=7)
-        wait_until(lambda: issue_token(peer)["weight"] == 7)
-        later_request = executor.submit(peer.call_api, "POST", "/v1/sessions/7/weight", weight=3)
-        wait_until(lambda: issue_token(origin)["weight"] == 3)
-        request.result()
-        assert issue_token(origin)["weight"] == 3
-        later_request.result()
-        assert [issue_token(gateway)["weight"] for gateway in (origin, peer)] == [3, 3]
-
-        request = executor.submit(origin.call_api, "POST", "/v1/keys/rotate")
-        wait_until(lambda: issue_token(origin)["key_id"] != first_token["key_id"])
-        token = issue_token(origin)["token"]
-        later_request = executor.submit(origin.call_api, "POST", "/v1/keys/rotate", overlap_s=0)
-        wait_until(lambda: request_renewal(origin, token)[0] == 403)
-        request.result()
-        assert request_renewal(origin, token)[0] == 403
-        later_request.result()
-        assert request_renewal(peer, token)[0] == 403
-
-
-def test_renewal_on_a_gateway_that_missed_an_end_keeps_the_order_of_offline_tokens(fleet):
-    outdated, *others = fleet.start_hosts(3)
-    partition_fleet(fleet, [outdated], others)
-
-    def renew_offline_token():
-        arguments = "--key-file", fleet.directory / "cluster.key", "--session", 7, "--format", "json"
-        token = json.loads(run_vuora("token", *arguments).stdout)[0]["token"]
-        return outdated.call_api("POST", "/v1/tokens/renew", token=token)["token"]
-
-    earlier_token = renew_offline_token()
-    others[0].call_api("POST", "/v1/sessions/7/end")
-    assert [request_renewal(others[0], token)[0] for token in (earlier_token, renew_offline_token())] == [403, 200]
-
-
 def issue_token_on_fast_clock(fleet, host):
     environment = os.environ | {"LD_PRELOAD": host.gateway.environment["LD_PRELOAD"], "FAKETIME": "+1h"}
     arguments = "--key-file", fleet.directory / "cluster.key", "--session", 7, "--format", "json"
     return json.loads(run_vuora("token", *arguments, env=environment).stdout)[1]["token"]
-
-
-def test_end_after_a_restart_applies_to_an_offline_token_and_its_renewal(fleet):
-    host = SteppedGateway(fleet)
-    token = issue_token_on_fast_clock(fleet, host)
-    renewed_token = host.gateway.call_api("POST", "/v1/tokens/renew", token=token)["token"]
-    host.restart_process()
-    host.gateway.call_api("POST", "/v1/sessions/7/end")
-    assert [host.get_refusal(token), host.get_refusal(renewed_token)] == ["session_ended"] * 2
-
-
-@pytest.mark.parametrize(("overlap_s", "start_offset", "refusal"), [(2, "+0d", "key_retired"), (3600, "+4d", "")])
-def test_overlap_ends_for_good_during_downtime_but_not_by_a_step(fleet, overlap_s, start_offset, refusal):
-    host = SteppedGateway(fleet)
-    token = host.issue_token()
-    host.gateway.call_api("POST", "/v1/keys/rotate", overlap_s=overlap_s)
-    kill_gateways([host.gateway])
-    time.sleep(2 if refusal else 0)
-    host.set_offset(start_offset)
-    host.gateway.start_process()
-    host.gateway.stop_process()
-    host.set_offset("-1m")
-    host.gateway.start_process()
-    assert host.get_refusal(token) == refusal
-
-
-def test_gateway_with_a_blocked_disk_applies_changes(fleet):
-    origin, _, blocked = fleet.start_hosts(3)
-    log_file = blocked.data_directory / "policy/issue_times.v1"
-    blocked.call_api("POST", "/v1/tokens", session_id=1)
-    wait_until(log_file.exists)
-    os.mkfifo(fleet.directory / "fifo")
-    (fleet.directory / "fifo").replace(log_file)
-    blocked.call_api("POST", "/v1/tokens", session_id=2)
-    origin.call_api("POST", "/v1/sessions/1/end")
-    token = revoke_session(origin)
-    wait_until(lambda: request_renewal(blocked, token)[0] == 403)
-    assert not list(blocked.data_directory.glob("policy/bucket-*"))
-    kill_gateways([blocked])
-
-
-def test_emptied_policy_directory_is_reported_and_written_again(fleet):
-    (gateway,) = fleet.start_gateways(1)
-    revoke_session(gateway)
-    directory = gateway.data_directory / "policy"
-    gateway.suspend_process()
-    shutil.rmtree(directory)
-    directory.touch()
-    gateway.process.send_signal(signal.SIGCONT)
-    assert gateway.send_request("POST", "/v1/sessions/8/revoke")[0] == 500
-    assert "policy" in gateway.get_status()["disk_error"]
-    directory.unlink()
-    gateway.call_api("POST", "/v1/sessions/8/revoke")
-    assert len(list(directory.glob("bucket-*"))) == 2
-
-
-def test_isolated_gateway_keeps_its_sessions_and_admits_no_others(fleet, open_session):
-    isolated, *others = fleet.start_hosts(3)
-    tokens = isolated.call_api("POST", "/v1/tokens", session_id=2)
-    running = open_session([isolated], 1)
-    wait_for_resumption_tokens(running)
-    for gateway in others:
-        gateway.suspend_process()
-    wait_until(lambda: not isolated.is_serving())
-    assert request_renewal(isolated, tokens[0]["token"])[0] == 503
-    new = open_session([isolated], tokens=tokens)
-    wait_until(lambda: new.desktop.refusal_cause == new.client.refusal_cause == "gateway_not_ready")
-    running.desktop.renew_token(isolated)
-    running.client.renew_token(isolated)
-    running.wait_for_frames()
-
-    assert isolated.call_api("POST", "/v1/policy/accept")["skipped_gateways"] == "1 2"
-    new.wait_for_frames()
-    for gateway in others:
-        gateway.process.send_signal(signal.SIGCONT)
-
-
-@pytest.mark.xfail(strict=True, reason="a firewall that resets the peers' calls looks like stopped gateways")
-def test_two_gateways_that_are_cut_off_from_a_revocation_refuse_its_token(fleet):
-    isolated, neighbor, *others = fleet.start_hosts(4)
-    partition_fleet(fleet, [isolated, neighbor], others)
-    assert request_renewal(isolated, revoke_session(others[0]))[0] != 200
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until their calls time out, the peers may only be slow")
-def test_gateway_refuses_a_revoked_token_in_the_first_seconds_of_a_partition(fleet):
-    isolated, *others = fleet.start_hosts(3)
-    # A stall can use up those seconds, so only a refusal in each attempt counts.
-    for session_id in range(3):
-        token = isolated.call_api("POST", "/v1/tokens", session_id=session_id)[0]["token"]
-        with contextlib.ExitStack() as stack:
-            partition_fleet(fleet, others)
-            partition_fleet(fleet, [isolated], create_address=functools.partial(open_silent_listener, stack))
-            others[0].call_api("POST", f"/v1/sessions/{session_id}/revoke")
-            assert request_renewal(isolated, token)[0] != 200
-        partition_fleet(fleet, fleet.gateways)
-        wait_until(isolated.is_serving)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other gateways may have died before any revocation")
-def test_gateway_that_is_cut_off_from_a_revocation_refuses_its_resumption_tokens(fleet, open_session):
-    isolated, *others = fleet.start_hosts(3)
-    partition_fleet(fleet, [isolated], others, keys=("peer_bind", "desktop_bind", "client_bind"))
-    session = open_session([isolated], 7)
-    wait_for_resumption_tokens(session)
-    revoke_session(others[0])
-    kill_gateways([isolated])
-    isolated.start_process()
-    wait_until(lambda: session.desktop.refusal_cause or isolated.get_status()["active_sessions"])
-    assert isolated.get_status()["active_sessions"] == 0
-
-
-@pytest.mark.xfail(strict=True, reason="a missing host may have the only copy of a revocation")
-def test_restarted_fleet_serves_with_one_missing_host(fleet):
-    first, _ = fleet.start_hosts(2)
-    kill_gateways(fleet.gateways)
-    first.start_process()
-    assert first.is_serving()
 
 
 @pytest.mark.xfail(strict=True, reason="the token equals one that a correct clock signs after the end")
@@ -458,18 +129,256 @@ def test_end_applies_to_an_unseen_offline_token_from_a_fast_clock(fleet):
     assert host.get_refusal(token) == "session_ended"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="an archive that missed a change, or was restored with its memory, looks current"
-)
-def test_running_archive_without_a_confirmed_revocation_has_no_vote(postgres, fleet):
-    run_sql(postgres.urls[0], "CREATE DATABASE vuora")
-    *holders, absent = fleet.start_gateways(3, archive=postgres.urls[0].replace("/postgres?", "/vuora?"))
-    store_policy_tables(fleet.gateways)
-    kill_gateways([absent])
-    run_sql(postgres.urls[0], "ALTER DATABASE vuora ALLOW_CONNECTIONS false")
-    run_sql(postgres.urls[0], "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = 'vuora'")
-    token = revoke_session(holders[0])
-    kill_gateways(holders)
-    run_sql(postgres.urls[0], "ALTER DATABASE vuora ALLOW_CONNECTIONS true")
-    absent.start_process()
-    assert request_renewal(absent, token)[0] != 200
+def test_end_applies_to_a_seen_offline_token_from_a_fast_clock_and_to_its_renewal(fleet):
+    host = SteppedGateway(fleet)
+    token = issue_token_on_fast_clock(fleet, host)
+    renewed_token = host.gateway.call_api("POST", "/v1/tokens/renew", token=token)["token"]
+    host.gateway.call_api("POST", "/v1/sessions/7/end")
+    wait_until(lambda: host.gateway.get_status()["policy_entries"] == 2)
+    host.restart_process()
+    assert [host.get_refusal(token), host.get_refusal(renewed_token)] == ["session_ended"] * 2
+
+
+@pytest.mark.parametrize(("overlap_s", "start_offset", "refusal"), [(2, "+0d", "key_retired"), (3600, "+4d", "")])
+def test_overlap_ends_during_downtime_but_not_for_good_by_a_step(fleet, overlap_s, start_offset, refusal):
+    host = SteppedGateway(fleet)
+    token = host.issue_token()
+    host.gateway.call_api("POST", "/v1/keys/rotate", overlap_s=overlap_s)
+    kill_gateways([host.gateway])
+    time.sleep(2 if refusal else 0)
+    host.set_offset(start_offset)
+    host.gateway.start_process()
+    assert host.get_refusal(token) == "key_retired"
+    host.set_offset("-1m")
+    wait_until(lambda: host.get_refusal(token) == refusal)
+
+
+def test_rotation_on_a_slow_clock_keeps_its_overlap(fleet):
+    host, peer = SteppedGateway(fleet), fleet.add_gateway()
+    host.gateway.stop_process()
+    host.set_offset("-1h")
+    fleet.start_together(fleet.gateways)
+    wait_for_members(peer, "0 1")
+    token = peer.call_api("POST", "/v1/tokens", session_id=7)[0]["token"]
+    host.gateway.call_api("POST", "/v1/keys/rotate", overlap_s=600)
+    assert request_renewal(peer, token)[0] == 200
+
+
+def wait_for_members(gateway, ids):
+    wait_until(lambda: gateway.get_status()["policy_members"] == ids)
+
+
+def test_log_follows_a_rolling_change_of_the_archive(postgres, fleet):
+    gateways = fleet.start_gateways(3)
+    token = revoke_session(gateways[0])
+    for gateway in gateways:
+        gateway.stop_process()
+        gateway.settings["archive"] = postgres.urls[0]
+        gateway.write_config(gateways)
+        gateway.start_process()
+        assert_revoked(gateways, token)
+    wait_until(lambda: gateways[2].send_request("POST", "/v1/sessions/8/revoke")[0] == 200)
+    kill_gateways(gateways)
+    gateways[0].wipe_data()
+    gateways[0].start_process()
+    assert_revoked(gateways[:1], token)
+
+
+@pytest.mark.parametrize("uses_etcd", [False, True])
+def test_gateway_with_an_sqlite_file_of_its_own_exits_and_names_the_upgrade_step(request, fleet, uses_etcd):
+    settings = {"etcd_endpoints": request.getfixturevalue("etcd").urls} if uses_etcd else {}
+    (running,) = fleet.start_gateways(1, **settings)
+    added = fleet.add_gateway(archive="other.sqlite", **settings)
+    added.write_config(() if uses_etcd else fleet.gateways)
+    added.spawn_process()
+    assert added.process.wait(60) == 2
+    assert "postgresql://" in added.log_file.read_text() and "vuora archive copy" in added.log_file.read_text()
+    assert running.is_serving()
+
+
+def test_last_host_in_etcd_confirms_alone_and_waits_for_an_operator_after_losing_everything(etcd, fleet):
+    last, stopped = fleet.start_gateways(2, etcd_endpoints=etcd.urls)
+    wait_for_members(last, "0 1")
+    stopped.stop_process()
+    token = revoke_session(last)
+    key = "/vuora/gateways/policy_holders"
+    wait_until(lambda: run_etcdctl(etcd.urls[0], "get", "--print-value-only", key).strip() == "[0]")
+    last.stop_process()
+    last.start_process()
+    assert_revoked([last], token)
+
+    last.stop_process()
+    wipe_host(fleet, last)
+    assert_starts_catching_up(last)
+    assert last.send_request("GET", "/v1/keys")[0] == 503
+    last.call_api("POST", "/v1/policy/accept")
+    last.call_api("POST", "/v1/sessions/7/revoke")
+
+
+@pytest.mark.sanitizer
+def test_retirement_needs_a_majority_or_force_and_a_returning_gateway_joins_again(fleet):
+    survivor, second, third = fleet.start_gateways(3)
+    result = run_vuora("gateway", "retire", 1, "--config", survivor.config_file, check=False)
+    assert result.returncode == 2 and "is running" in result.stderr
+    kill_gateways([third])
+    assert survivor.run_command("gateway", "retire", 2)[0]["policy_members"] == "0 1"
+    assert survivor.send_request("POST", "/v1/gateways/2/retire")[0] == 404
+    kill_gateways([second])
+    status_code, text = survivor.send_request("POST", "/v1/sessions/8/revoke")
+    assert status_code == 503 and "vuora gateway retire ID --force" in text
+    assert survivor.run_command("gateway", "retire", 1, "--force")[0]["policy_members"] == "0"
+    token = revoke_session(survivor)
+    for gateway in (second, third):
+        gateway.start_process()
+    assert_revoked(fleet.gateways, token)
+    wait_for_members(survivor, "0 1 2")
+
+
+def test_accounts_reach_every_gateway_and_outlast_a_wipe(fleet):
+    first, second = fleet.start_gateways(2)
+    first.call_api("PUT", "/v1/accounts/7%20S%C3%A3o%2F%7Bid%7D", weight=2, max_sessions=3)
+    first.call_api("PUT", "/v1/accounts/acme", weight=9, max_sessions=5)
+    second.call_api("PUT", "/v1/accounts/acme", max_mbps=2.5)
+    for path, body in [("", "{}"), ("a" * 65, "{}"), ("%FF", "{}"), ("a", '{"weight": 0}'), ("a", '{"max_mbps": 0}')]:
+        assert first.send_request("PUT", "/v1/accounts/" + path, body)[0] == 400
+    kill_gateways(fleet.gateways)
+    first.wipe_data()
+    first.start_process()
+    assert first.call_api("GET", "/v1/accounts") == [
+        {"account": "7 São/{id}", "weight": 2, "max_mbps": None, "max_sessions": 3},
+        {"account": "acme", "weight": 1, "max_mbps": 2.5, "max_sessions": None},
+    ]
+
+
+def test_concurrent_changes_on_every_gateway_leave_one_table(postgres, fleet):
+    gateways = fleet.start_gateways(3, archive=postgres.urls[0])
+
+    def change_weight(index):
+        gateways[index % 3].call_api("POST", f"/v1/sessions/{index % 5}/weight", weight=1 + index)
+
+    with ThreadPoolExecutor(12) as executor:
+        list(executor.map(change_weight, range(60)))
+
+    def read_weights(gateway):
+        return tuple(gateway.call_api("POST", "/v1/tokens", session_id=index)[0]["weight"] for index in range(5))
+
+    (weights,) = set(map(read_weights, gateways))
+    assert [(weight - 1) % 5 for weight in weights] == list(range(5))
+
+
+def test_gateway_with_a_blocked_disk_applies_changes(fleet):
+    origin, _, blocked = fleet.start_gateways(3)
+    origin.call_api("POST", "/v1/sessions/1/end")
+    blocked.stop_process()
+    path = blocked.data_directory / "policy/log.v1"
+    delay = "inject=write:delay_enter=600s"
+    blocked.command_prefix = ["strace", "-Dfqq", "--seccomp-bpf", "-o", os.devnull, "-P", path, "-e", delay]
+    blocked.start_process()
+    content = path.read_bytes()
+    origin.call_api("POST", "/v1/sessions/2/end")
+    token = revoke_session(origin)
+    wait_until(lambda: request_renewal(blocked, token)[0] == 403)
+    assert path.read_bytes() == content
+    tracer_id = int(re.search(r"TracerPid:\s*(\d+)", Path(f"/proc/{blocked.process.pid}/status").read_text())[1])
+    blocked.process.kill()
+    os.kill(tracer_id, signal.SIGKILL)  # It holds the blocked thread.
+    blocked.process.wait()
+
+
+def test_peer_with_a_slow_disk_confirms_a_change(fleet):
+    origin, slow = fleet.start_gateways(2)
+    origin.call_api("POST", "/v1/sessions/1/end")
+    slow.stop_process()
+    path = slow.data_directory / "policy/log.v1"
+    delay = "inject=fsync,fdatasync:delay_enter=1100ms"
+    slow.command_prefix = ["strace", "-Dfqq", "--seccomp-bpf", "-o", os.devnull, "-P", path, "-e", delay]
+    slow.start_process()
+    wait_until(slow.is_serving)
+    start_time = time.monotonic()
+    revoke_session(origin)
+    assert time.monotonic() - start_time > 1.1
+
+
+def test_emptied_policy_directory_is_reported_and_written_again(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    token = revoke_session(gateway)
+    directory = gateway.data_directory / "policy"
+    with gateway.pause_process():
+        shutil.rmtree(directory)
+        directory.touch()
+    assert gateway.send_request("POST", "/v1/sessions/8/revoke")[0] == 503
+    assert "policy" in gateway.get_status()["disk_error"]
+    directory.unlink()
+    gateway.call_api("POST", "/v1/sessions/8/revoke")
+    gateway.stop_process()
+    (fleet.directory / "archive.sqlite-policy").unlink()
+    gateway.start_process()
+    assert_revoked([gateway], token)
+
+
+def test_isolated_gateway_keeps_its_sessions_and_admits_no_others(postgres, fleet, open_session):
+    isolated, *others = fleet.start_gateways(3, archive=postgres.urls[0])
+    tokens = isolated.call_api("POST", "/v1/tokens", session_id=2)
+    running = open_session([isolated], 1)
+    wait_for_resumption_tokens(running)
+    with pause_gateways(others):
+        postgres.apply_action("stop")
+        wait_until(lambda: isolated.get_status()["awaited_gateways"] == "1 2")
+        assert request_renewal(isolated, tokens[0]["token"])[0] == 503
+        new = open_session([isolated], tokens=tokens)
+        wait_until(lambda: new.desktop.refusal_cause == new.client.refusal_cause == "gateway_not_ready")
+        running.desktop.renew_token(isolated)
+        running.client.renew_token(isolated)
+        running.wait_for_frames()
+
+        postgres.apply_action("start")
+        assert isolated.call_api("POST", "/v1/policy/accept")["skipped_gateways"] == "1 2"
+        new.wait_for_frames()
+
+
+def test_gateway_that_resumes_from_a_pause_signs_no_token_without_the_changes_that_it_missed(postgres, fleet):
+    origin, _, paused = fleet.start_gateways(3, archive=postgres.urls[0])
+    headers = {"Authorization": "Bearer " + (paused.data_directory / "admin.token").read_text().strip()}
+    connection = http.client.HTTPConnection(paused.settings["admin_bind"], timeout=60)
+    with pause_gateways([paused]):
+        origin.call_api("POST", "/v1/sessions/7/end")
+        connection.request("POST", "/v1/tokens", '{"session_id": 7}', headers)
+    token = json.load(connection.getresponse())[0]["token"]
+    connection.close()
+    assert request_renewal(origin, token)[0] == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="failover does not wait for a current log")
+def test_gateway_that_has_missed_a_revocation_refuses_its_resumption_tokens(postgres, fleet, open_session):
+    isolated, *others = fleet.start_gateways(3, archive=postgres.urls[0])
+    with pause_gateways(others):
+        session = open_session([isolated], 7)
+        wait_for_resumption_tokens(session)
+        for gateway in others:
+            gateway.process.kill()
+    # The session's ends cannot reach the others at their new addresses.
+    for gateway in others:
+        gateway.process.wait()
+        gateway.settings |= {key: allocate_address() for key in ("desktop_bind", "client_bind")}
+    kill_gateways([isolated])
+    for gateway in others:
+        gateway.write_config(fleet.gateways)
+        gateway.start_process()
+    revoke_session(others[0])
+    kill_gateways(others)
+    postgres.apply_action("stop")
+    isolated.start_process()
+    wait_until(lambda: session.desktop.refusal_cause or isolated.get_status()["active_sessions"])
+    assert isolated.get_status()["active_sessions"] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a missing host may have the only copy of a revocation")
+def test_fleet_that_reboots_with_its_database_serves_with_one_missing_host(postgres, fleet):
+    *survivors, _ = fleet.start_gateways(3, archive=postgres.urls[0])
+    kill_gateways(fleet.gateways)
+    postgres.apply_action("stop")
+    erase_host_marks()
+    postgres.apply_action("start")
+    for gateway in survivors:
+        gateway.start_process()
+    assert survivors[-1].is_serving()

@@ -67,7 +67,7 @@ def test_wiped_gateway_refuses_every_token_until_it_has_caught_up(fleet, open_se
     wiped, other = fleet.start_gateways(2)
     tokens = revoke_session_and_kill_gateways(origin=wiped, peer=other)
     wiped.wipe_data()
-    (fleet.directory / "archive.sqlite").unlink()
+    (fleet.directory / "archive.sqlite-policy").unlink()
     wiped.start_process()
     wiped.stop_process()
     wiped.start_process()
@@ -144,8 +144,8 @@ def test_only_gateway_wiped_in_an_archive_outage_continues_only_its_valid_sessio
     new = open_session([gateway], tokens=unused_tokens)
     wait_until(lambda: reopened.client.refusal_cause == new.client.refusal_cause == "gateway_not_ready")
     status_code, text = gateway.send_request("POST", "/v1/sessions/2/revoke")
-    assert status_code == 503 and "has the only copy" in text
-    assert valid.wait_for_close() == {"session_revoked"}
+    assert status_code == 503 and "the archive is unavailable" in text
+    valid.wait_for_frames()
 
     postgres.apply_action("start")
     assert reopened.wait_for_close() == {"session_revoked"}
@@ -178,9 +178,9 @@ def test_end_admitted_before_its_peers_token_does_not_resume(postgres, fleet, op
     assert new_end.refusal_cause is None
 
 
-def test_former_member_wiped_during_an_etcd_outage_is_found_by_its_peer(etcd, fleet):
+def test_former_member_wiped_during_an_etcd_outage_catches_up(etcd, fleet):
     wiped, other = fleet.start_gateways(2, etcd_endpoints=etcd.urls)
-    wait_until(lambda: other.get_member_ids() == [0, 1])
+    wait_until(lambda: wiped.get_status()["policy_members"] == "0 1")
     wiped.stop_process()
     wait_until(lambda: other.get_member_ids() == [1])
     other.call_api("POST", "/v1/sessions/7/revoke")
@@ -193,13 +193,12 @@ def test_former_member_wiped_during_an_etcd_outage_is_found_by_its_peer(etcd, fl
 
 def test_old_disk_without_peers_is_not_trusted_with_or_without_a_restarted_archive(etcd, postgres, fleet):
     first, second, old = fleet.start_gateways(3, etcd_endpoints=etcd.urls, archive=postgres.urls[0])
-    peer_file = old.data_directory / "policy" / "synchronized"
-    wait_until(lambda: peer_file.exists() and peer_file.read_text().split() == ["0", "1"])
+    wait_until(lambda: old.get_status()["policy_members"] == "0 1 2")
     token = old.run_command("token", "--session", 7)[1]["token"]
     old.stop_process()
     first.call_api("POST", "/v1/sessions/7/revoke")
     for gateway in (first, second):
-        gateway.stop_process()
+        gateway.stop_process(signal.SIGKILL)
     postgres.apply_action("stop")
     old.start_process()
     assert request_renewal(old, token)[0] == 503
@@ -211,12 +210,14 @@ def test_old_disk_without_peers_is_not_trusted_with_or_without_a_restarted_archi
     assert "session_revoked" in request_renewal(old, token)[1]
 
 
-def test_restart_failover_and_revocation_work_without_etcd_and_the_archive(etcd, postgres, fleet, open_session):
+def test_restart_logins_and_failover_work_without_etcd_and_the_archive(etcd, postgres, fleet, open_session):
     gateways = fleet.start_gateways(2, etcd_endpoints=etcd.urls, archive=postgres.urls[0])
     wait_until(lambda: all(len(gateway.get_member_ids()) == 2 for gateway in gateways))
+    wait_until(lambda: gateways[0].get_status()["policy_members"] == "0 1")
     etcd.apply_action("stop")
+    gateways[0].call_api("POST", "/v1/sessions/7/revoke")
     postgres.apply_action("stop")
-    assert not gateways[0].call_api("POST", "/v1/sessions/7/revoke")["archived"]
+    assert gateways[1].send_request("POST", "/v1/sessions/9/revoke")[0] == 503
     for gateway in gateways:
         gateway.stop_process(signal.SIGKILL)
     for gateway in gateways:
@@ -232,10 +233,11 @@ def test_restart_failover_and_revocation_work_without_etcd_and_the_archive(etcd,
     assert survivor.send_request("POST", "/v1/tokens", '{"session_id": 7}')[0] == 403
 
 
-def test_gateway_wiped_during_an_etcd_outage_catches_up_from_its_peers(etcd, fleet):
-    wiped, other = fleet.start_gateways(2, etcd_endpoints=etcd.urls)
-    wait_until(lambda: len(other.get_member_ids()) == 2)
+def test_gateway_wiped_during_an_etcd_outage_catches_up_from_its_peers(etcd, postgres, fleet):
+    wiped, other = fleet.start_gateways(2, etcd_endpoints=etcd.urls, archive=postgres.urls[0])
+    wait_until(lambda: other.get_status()["policy_members"] == "0 1")
     other.call_api("POST", "/v1/sessions/7/revoke")
+    postgres.apply_action("stop")
     etcd.apply_action("stop")
     wiped.stop_process(signal.SIGKILL)
     wiped.wipe_data()
@@ -247,13 +249,14 @@ def test_gateway_wiped_during_an_etcd_outage_catches_up_from_its_peers(etcd, fle
 
 
 @pytest.mark.sanitizer
-def test_isolated_gateway_reports_an_unconfirmed_change_and_spreads_it_later(fleet):
-    isolated, paused = fleet.start_gateways(2)
+def test_isolated_gateway_reports_an_unconfirmed_change_and_spreads_it_later(postgres, fleet):
+    isolated, paused = fleet.start_gateways(2, archive=postgres.urls[0])
+    isolated.call_api("POST", "/v1/sessions/7/end")
     with paused.pause_process():
         status_code, text = isolated.send_request("POST", "/v1/sessions/7/revoke")
-        assert status_code == 503 and "no other gateway confirmed" in text
+        assert status_code == 503 and "no majority" in text
         assert isolated.run_command("status")["unreachable_gateways"] == 1
-    wait_until(lambda: paused.get_status()["policy_entries"] == 1, PROPAGATION_LIMIT_S)
+    wait_until(lambda: paused.get_status()["policy_entries"] == 2, PROPAGATION_LIMIT_S)
 
 
 def test_ended_session_refuses_old_tokens_and_accepts_new_ones(fleet, open_session):
@@ -367,14 +370,13 @@ def test_key_file_is_replaced_without_a_restart(fleet, tmp_path):
     assert request_renewal(gateways[0], token_file.read_text())[0] == 403
 
 
-@pytest.mark.parametrize("shares_archive", [False, True])
-def test_restored_disk_and_an_absent_gateway_wait_for_the_one_that_has_the_revocation(fleet, shares_archive):
-    restored, failed, absent = fleet.start_gateways(3) if shares_archive else fleet.start_hosts(3)
+def test_restored_disk_and_an_absent_gateway_wait_for_the_one_that_has_the_revocation(fleet):
+    restored, failed, absent = fleet.start_gateways(3)
     token = restored.run_command("token", "--session", 7)[1]["token"]
     for gateway in fleet.gateways:
         gateway.call_api("POST", "/v1/sessions/1/end")
     absent.stop_process()
-    archive = fleet.directory / restored.settings["archive"]
+    archive = fleet.directory / "archive.sqlite-policy"
     with restored.pause_process():
         snapshot = shutil.copytree(restored.data_directory, fleet.directory / "snapshot", symlinks=True)
     archive_snapshot = archive.read_bytes()

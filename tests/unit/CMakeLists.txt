@@ -48,9 +48,10 @@ foreach(directory IN LISTS test_directories)
   add_dependencies(unit_tests ${suite}_test)
 endforeach()
 
-# For its PostgreSQL server.
+# For their PostgreSQL server.
 if(TARGET gateway_archive_test)
   target_link_libraries(gateway_archive_test PRIVATE vuora_lab_process)
+  target_link_libraries(gateway_admin_test PRIVATE vuora_lab_process)
 endif()
 # For the desktops and clients of its sessions.
 if(TARGET core_session_gateway_test)

@@ -53,7 +53,7 @@ class Deployment:
             with (directory / "stalls.csv").open("a") as output:
                 command = ["taskset", "-c", core, "chrt", "--fifo", 20, program_directory / "stall_monitor"]
                 self.network.router.start_process(*command, stdout=output)
-        self.services = start_services(self.network.router, directory) if scenario.has_services else []
+        self.services = start_services(self.network.router, directory, scenario.has_etcd)
         self.start_gateways()
         for group in scenario.groups:
             self.add_sessions(group)
@@ -67,14 +67,15 @@ class Deployment:
             "uplink_mbps": self.scenario.uplink_mbps,
             "max_sessions": 100,
             "thread_count": self.scenario.thread_count,
+            "archive": ARCHIVE_URL,
         }
-        if self.services:
-            settings |= {"archive": ARCHIVE_URL, "etcd_endpoints": [ETCD_URL]}
+        if self.scenario.has_etcd:
+            settings["etcd_endpoints"] = [ETCD_URL]
         self.gateways = [
             GatewayHost(self.network, self.directory, index, settings) for index in range(self.scenario.gateway_count)
         ]
         for gateway in self.gateways:
-            gateway.write_config(() if self.services else self.gateways)
+            gateway.write_config(() if self.scenario.has_etcd else self.gateways)
             gateway.start_process()
         wait_until(lambda: all(gateway.is_serving() for gateway in self.gateways))
 
@@ -163,11 +164,11 @@ class Deployment:
 
     def read_ledgers(self) -> dict[str, str]:
         """Returns each source's answer to the same query, once they agree and are final, or else at the timeout."""
-        deadline = time.monotonic() + (ARCHIVE_TIMEOUT_S if self.services else CLOSE_TIMEOUT_S)
+        deadline = time.monotonic() + (ARCHIVE_TIMEOUT_S if self.scenario.has_etcd else CLOSE_TIMEOUT_S)
         while True:
             time.sleep(1)
             answers = {gateway.host.name: gateway.query_ledger() for gateway in self.gateways}
-            if self.services:
+            if self.scenario.has_etcd:
                 answers["archive"] = self.gateways[0].query_ledger("--archive", ARCHIVE_URL)
             if (len(set(answers.values())) == 1 and ",open," not in answers["gateway0"]) or time.monotonic() > deadline:
                 return answers

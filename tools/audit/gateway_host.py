@@ -72,7 +72,6 @@ class GatewayHost(Gateway):
             "desktop_bind": f"{self.links['desktops'].address}:7400",
             "peer_bind": f"{self.links['desktops'].address}:7402",
             "data_directory": self.disk_directory / "data",
-            "archive": self.disk_directory / "archive.sqlite",
         }
         super().__init__(directory, gateway_id, defaults | settings)
         self.data_directory = self.settings["data_directory"]

@@ -37,4 +37,4 @@ class Scenario:
     gateway_count: int = 3
     uplink_mbps: float = 30
     thread_count: int = 1
-    has_services: bool = False  # etcd and PostgreSQL replace a static list and an SQLite archive on each host.
+    has_etcd: bool = False  # It replaces the static list.

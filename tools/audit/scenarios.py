@@ -58,7 +58,7 @@ def make_designers(name: str, session_count: int = 1, **link_settings: float) ->
 SIDES = ("clients", "desktops")
 SCENARIOS: dict[str, tuple[Scenario, list[Callable[[Deployment], None]]]] = {
     "service_outages": (
-        Scenario([AGENTS, STORMS, REVOKED, REVOKED_LATE, LATE], has_services=True),
+        Scenario([AGENTS, STORMS, REVOKED, REVOKED_LATE, LATE], has_etcd=True),
         [
             faults.crash_services,
             partial(Deployment.start_ends, group="late"),

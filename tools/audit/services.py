@@ -39,7 +39,7 @@ class Service:
         shutil.rmtree(self.data_directory)
 
 
-def start_services(host: Host, log_directory: Path) -> list[Service]:
+def start_services(host: Host, log_directory: Path, has_etcd: bool) -> list[Service]:
     etcd = f"etcd --listen-client-urls {ETCD_URL} --advertise-client-urls {ETCD_URL} --data-dir"
     prefix = f"setpriv --reuid postgres {max(Path('/usr/lib/postgresql').glob('*/bin'))}"
     Path("/run/pg_hba.conf").write_text(f"host all all {INTERNAL_SUBNET}.0.0/16 trust\n")
@@ -47,7 +47,5 @@ def start_services(host: Host, log_directory: Path) -> list[Service]:
         f"{prefix}/initdb --no-sync -D",
         f"{prefix}/postgres -h {ADDRESS} -k /run/services --hba_file=/run/pg_hba.conf -D",
     )
-    return [
-        Service(host, log_directory / "etcd.log", 2379, ("mkdir", etcd), signal.SIGKILL),
-        Service(host, log_directory / "postgres.log", 5432, postgres, signal.SIGQUIT),
-    ]
+    services = [Service(host, log_directory / "etcd.log", 2379, ("mkdir", etcd), signal.SIGKILL)] if has_etcd else []
+    return [*services, Service(host, log_directory / "postgres.log", 5432, postgres, signal.SIGQUIT)]

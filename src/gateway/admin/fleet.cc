@@ -17,10 +17,6 @@ namespace {
 constexpr std::size_t kMaxConcurrentCalls = 64;
 /// Covers 1,000 gateways in five batches.
 constexpr std::size_t kBatchGrowthFactor = 8;
-/// As many as an endpoint still dials.
-constexpr std::size_t kMaxFormerMemberCount = 16;
-/// A member that is still listed this long after it announced its stop has restarted.
-constexpr Duration kAnnouncedStopTimeout = 30s;
 
 GatewayId get_member_id(const FleetMember& member) { return member.addresses.gateway_id; }
 
@@ -55,60 +51,26 @@ void Fleet::set_members(std::vector<FleetMember> members, bool is_from_directory
   std::ranges::sort(members, {}, get_member_id);
   const std::scoped_lock lock(mutex_);
   if (is_from_directory) {
-    const std::size_t fleet_size = members_.size() + unregistered_peers_.size();
     for (const FleetMember& member : members_) {
       const GatewayId id = get_member_id(member);
       if (std::ranges::binary_search(members, id, {}, get_member_id)) continue;
-      if (const auto stop = stop_deadlines_.extract(id); stop && get_monotonic_time() < stop.mapped()) continue;
       unregistered_peers_[id] = member;
-      previous_fleet_sizes_[id] = fleet_size;
     }
   }
-  for (const FleetMember& member : members) {
-    unregistered_peers_.erase(get_member_id(member));
-    silent_peer_ids_.erase(get_member_id(member));
-  }
-  former_members_.insert(former_members_.begin(), std::move_iterator(members_.begin()),
-                         std::move_iterator(members_.end()));
+  for (const FleetMember& member : members) unregistered_peers_.erase(get_member_id(member));
   members_ = std::move(members);
-  std::erase_if(former_members_, [this](const FleetMember& member) {
-    return std::ranges::binary_search(members_, get_member_id(member), {}, get_member_id);
-  });
-  former_members_.resize(std::min(former_members_.size(), kMaxFormerMemberCount));
   change_time_ = get_wall_time();
-  erase_replaced_peers();
 }
 
 void Fleet::add_unregistered_peer(const FleetMember& peer) {
   const std::scoped_lock lock(mutex_);
-  if (!std::ranges::binary_search(members_, get_member_id(peer), {}, get_member_id) &&
-      unregistered_peers_.insert_or_assign(get_member_id(peer), peer).second) {
-    previous_fleet_sizes_[get_member_id(peer)] = members_.size() + unregistered_peers_.size();
-  }
-  silent_peer_ids_.erase(get_member_id(peer));
+  if (!std::ranges::binary_search(members_, get_member_id(peer), {}, get_member_id))
+    unregistered_peers_[get_member_id(peer)] = peer;
 }
 
-void Fleet::remove_unregistered_peer(GatewayId gateway_id, bool is_silent) {
-  const std::scoped_lock lock(mutex_);
-  if (unregistered_peers_.erase(gateway_id) > 0 && is_silent) silent_peer_ids_.insert(gateway_id);
-  erase_replaced_peers();
-}
-
-void Fleet::erase_replaced_peers() {
-  std::erase_if(silent_peer_ids_, [this](GatewayId id) { return members_.size() >= previous_fleet_sizes_.at(id); });
-}
-
-void Fleet::record_peer_stop(GatewayId gateway_id) {
+void Fleet::remove_unregistered_peer(GatewayId gateway_id) {
   const std::scoped_lock lock(mutex_);
   unregistered_peers_.erase(gateway_id);
-  silent_peer_ids_.erase(gateway_id);
-  if (std::ranges::binary_search(members_, gateway_id, {}, get_member_id))
-    stop_deadlines_[gateway_id] = get_monotonic_time() + kAnnouncedStopTimeout;
-}
-
-std::set<GatewayId> Fleet::get_silent_peer_ids() const {
-  const std::scoped_lock lock(mutex_);
-  return silent_peer_ids_;
 }
 
 std::vector<FleetMember> Fleet::get_unregistered_peers() const {
@@ -187,12 +149,6 @@ std::vector<FleetMember> Fleet::sample_peers(std::size_t max_count) const {
     if (get_member_id(members_[index]) != get_local_id()) sample.push_back(members_[index]);
   }
   return sample;
-}
-
-std::optional<FleetMember> Fleet::sample_unlisted_peer() const {
-  const std::scoped_lock lock(mutex_);
-  if (is_current_ || former_members_.empty()) return std::nullopt;
-  return former_members_[generate_random<std::uint32_t>() % former_members_.size()];
 }
 
 bool call_any_member(std::vector<FleetMember> members, const MemberCall& call) {

@@ -29,12 +29,7 @@ class Fleet {
   void set_members(std::vector<FleetMember> members, bool is_from_directory = false);
   /// Ignores a member.
   void add_unregistered_peer(const FleetMember& peer);
-  /// A silent peer may still run, on the other side of a partition.
-  void remove_unregistered_peer(GatewayId gateway_id, bool is_silent = false);
-  /// A peer that has announced its stop becomes neither unregistered nor silent when it leaves the directory.
-  void record_peer_stop(GatewayId gateway_id);
-  /// Returns the silent peers that were removed, and have neither returned nor been replaced.
-  [[nodiscard]] std::set<GatewayId> get_silent_peer_ids() const;
+  void remove_unregistered_peer(GatewayId gateway_id);
   [[nodiscard]] std::vector<FleetMember> get_unregistered_peers() const;
   /// Returns the members and the unregistered peers, in id order.
   [[nodiscard]] std::vector<FleetMember> get_serving_members() const;
@@ -44,7 +39,6 @@ class Fleet {
   [[nodiscard]] bool is_current() const { return is_current_; }
   /// Returns whether the list has ever been current.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
-  [[nodiscard]] bool is_alone() const { return is_complete() && get_member_count() == 1; }
 
   /// Records the gateways that the directory lists as the last holders of a policy table.
   void set_policy_holders(std::set<GatewayId> ids);
@@ -61,24 +55,12 @@ class Fleet {
   [[nodiscard]] WallTime get_change_time() const;
   /// Returns up to `max_count` other members, chosen and ordered at random.
   [[nodiscard]] std::vector<FleetMember> sample_peers(std::size_t max_count = SIZE_MAX) const;
-  /// While the list is not current, returns a random one of the members that left last. It may have restarted with an
-  /// empty disk, and can then neither register nor find a peer.
-  [[nodiscard]] std::optional<FleetMember> sample_unlisted_peer() const;
-
-  bool call_any_peer(const MemberCall& call) const { return call_any_member(sample_peers(), call); }
 
  private:
-  /// Forgets each silent peer once the fleet is as large as before its departure. The caller holds `mutex_`.
-  void erase_replaced_peers();
-
   FleetMember local_member_;
   mutable std::mutex mutex_;
   std::vector<FleetMember> members_;
-  std::vector<FleetMember> former_members_;  // The latest departure first.
   std::map<GatewayId, FleetMember> unregistered_peers_;
-  std::set<GatewayId> silent_peer_ids_;
-  std::map<GatewayId, std::size_t> previous_fleet_sizes_;  // The number of serving members before each peer left.
-  std::map<GatewayId, Timestamp> stop_deadlines_;          // Until when each member's announced stop is valid.
   std::set<GatewayId> policy_holder_ids_;
   WallTime change_time_;
   std::atomic<bool> is_current_ = false;

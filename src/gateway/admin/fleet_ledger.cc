@@ -5,8 +5,7 @@
 #include <thread>
 
 #include "gateway/admin/fleet.h"
-#include "gateway/admin/legacy_ledger_peer.h"
-#include "gateway/archive/archive_migration.h"
+#include "gateway/archive/archive_list.h"
 #include "gateway/archive/archive_reader.h"
 #include "gateway/archive/expired_key_mirror.h"
 #include "gateway/archive/gateway_run_list.h"
@@ -19,8 +18,6 @@ namespace {
 
 /// A key's encoding takes up to 20 bytes.
 constexpr std::size_t kMaxRequestKeyCount = 500'000;
-/// Of the caller's own archive, from all peers that run release 0.2.0.
-constexpr std::size_t kMaxDuplicateEntryCount = kMaxQueryEntryCount / 4;
 /// A peer reads every minute of each requested connection, which may have lasted for weeks. The key count starts here,
 /// and doubles after each reply that took far less than the call's timeout.
 constexpr std::size_t kFirstMinutesKeyCount = 64;
@@ -42,26 +39,16 @@ std::vector<ConnectionKey> decode_keys(const std::vector<EncodedConnectionKey>& 
   return keys;
 }
 
-LedgerFilter decode_filter(const LedgerRequest& request, std::int64_t start_minute, std::int64_t end_minute) {
+LedgerFilter decode_filter(const LedgerRequest& request) {
   return {request.account,
           request.session_id,
           request.gateway_id,
-          {Minute{std::chrono::minutes{start_minute}}, Minute{std::chrono::minutes{end_minute}}},
+          {Minute{std::chrono::minutes{request.start_minute}}, Minute{std::chrono::minutes{request.end_minute}}},
           request.needs_every_minute};
 }
 
-PeerReply answer_legacy_request(const LedgerSources& sources, const LedgerRequest& request,
-                                std::size_t max_entry_count) {
-  const StoreRequest store_request{
-      decode_filter(request, request.start_minute, request.end_minute), StoreRound::minutes, {}, max_entry_count};
-  StoreReply reply;
-  visit_ledger(sources, store_request.filter,
-               [&](const ConnectionHistory& history) { reply.add_history(history, store_request); });
-  return {.ledger_entries = std::move(reply.entries)};
-}
-
 StoreReply read_gateway_store(const LedgerSources& sources, const std::string& known_archive_identity,
-                              const LedgerRoundRequest& round, const StoreRequest& request) {
+                              const LedgerRequest& round, const StoreRequest& request) {
   std::optional<ArchiveReader> archive;
   if (round.archive_identity != known_archive_identity) {
     archive.emplace(sources.archive, sources.get_sql_options());
@@ -94,20 +81,18 @@ class PeerReader {
       archive_identity_ = archive.read_identity();
       archived_sizes_ = archive.read_watermark_sizes();
       pending_peers_ = peers_;
-      legacy_peers_.clear();
     }
-    const std::vector<FleetMember> peers =
-        std::exchange(request.round == StoreRound::boundaries ? legacy_peers_ : pending_peers_, {});
+    const std::vector<FleetMember> peers = std::exchange(pending_peers_, {});
     std::vector<StoreReply> replies(peers.size());
     std::vector<std::optional<std::string>> errors(peers.size());
     std::atomic<std::size_t> entry_count = 0;
     call_members(peers, [&](const FleetMember& peer) {
       try {
-        replies[&peer - peers.data()] = read_peer_of_any_release(peer, request, entry_count);
+        replies[&peer - peers.data()] = read_peer(peer, request, entry_count);
       } catch (const EntryLimitError&) {
         entry_count += request.max_entry_count + 1;
       } catch (const PeerReplyError& error) {
-        // The archive's record of this gateway's progress may be from an earlier process, or omit a pending copy.
+        // The archive's record of this gateway's progress may be from an earlier process.
         replies[&peer - peers.data()] = {.has_all_entries = true,
                                          .gaps = {fmt::format("the records ({})", error.what())}};
       } catch (const std::exception& error) {
@@ -128,9 +113,7 @@ class PeerReader {
         continue;
       }
       for (std::string& gap : replies[index].gaps) gap = fmt::format("{}, on gateway {}", gap, id);
-      if (!replies[index].has_all_entries) {
-        (replies[index].needs_boundaries_round ? legacy_peers_ : pending_peers_).push_back(peers[index]);
-      }
+      if (!replies[index].has_all_entries) pending_peers_.push_back(peers[index]);
       result.merge_reply(std::move(replies[index]), request);
     }
     return result;
@@ -143,25 +126,22 @@ class PeerReader {
 
   [[nodiscard]] LedgerRequest encode_request(GatewayId peer_id, const StoreRequest& request) const {
     const LedgerFilter& filter = request.filter;
-    const auto encode_minute = [](Minute minute) { return minute.time_since_epoch().count(); };
-    LedgerRoundRequest round{.round = request.round,
-                             .start_minute = encode_minute(filter.minutes.start),
-                             .end_minute = encode_minute(filter.minutes.end),
-                             .keys = encode_keys(request.keys),
-                             .archive_identity = archive_identity_,
-                             .archive_timeout = options_.timeout};
+    LedgerRequest encoded{.account = filter.account,
+                          .session_id = filter.session_id,
+                          .gateway_id = filter.gateway_id,
+                          .start_minute = filter.minutes.start.time_since_epoch().count(),
+                          .end_minute = filter.minutes.end.time_since_epoch().count(),
+                          .needs_every_minute = filter.needs_every_minute,
+                          .round = request.round,
+                          .keys = encode_keys(request.keys),
+                          .archive_identity = archive_identity_,
+                          .archive_timeout = options_.timeout};
     if (archived_sizes_.contains(peer_id)) {
       for (const auto& [id, size] : archived_sizes_.at(peer_id)) {
-        round.archived_segments.push_back({id.time_since_epoch().count(), size});
+        encoded.archived_segments.push_back({id.time_since_epoch().count(), size});
       }
     }
-    return {filter.account,
-            filter.session_id,
-            filter.gateway_id,
-            encode_minute(filter.minutes.start),
-            encode_minute(filter.minutes.end),
-            filter.needs_every_minute,
-            std::move(round)};
+    return encoded;
   }
 
   [[nodiscard]] PeerReply call_when_idle(const FleetMember& peer, const LedgerRequest& request) const {
@@ -188,11 +168,7 @@ class PeerReader {
       PeerReply reply = call_when_idle(peer, encode_request(peer.addresses.gateway_id, request));
       const bool is_quick = get_monotonic_time() - start_time < kMaxQuickReplyDuration;
       if (is_quick) max_key_count = std::clamp((2 * request.keys.size()) + 1, max_key_count, kMaxRequestKeyCount);
-      if (!reply.ledger_round) {
-        if (request.round != StoreRound::keys) throw PeerReplyError("it was rolled back during the query");
-        return {.entries = std::move(reply.ledger_entries), .needs_boundaries_round = true};
-      }
-      LedgerRoundReply& round = *reply.ledger_round;
+      LedgerRoundReply& round = reply.ledger_round.value();
       if (round.exceeds_entry_limit) {
         if (!push_key_halves(key_lists, request.keys))
           throw PeerReplyError("one connection has too many minutes for a reply; shorten the time range");
@@ -207,40 +183,6 @@ class PeerReader {
     return result;
   }
 
-  StoreReply read_peer_of_any_release(const FleetMember& peer, const StoreRequest& request,
-                                      std::atomic<std::size_t>& entry_count) const {
-    const GatewayId peer_id = peer.addresses.gateway_id;
-    const LegacyLedgerCall call_legacy_peer = [&](const LedgerFilter& filter) {
-      LedgerRequest legacy_request = encode_request(peer_id, {filter});
-      legacy_request.round.reset();
-      return call_when_idle(peer, legacy_request).ledger_entries;
-    };
-    // Release 0.2.0 also sends the entries of a shared archive, and cannot tell its identity.
-    const bool shares_archive = archived_sizes_.contains(peer_id);
-    try {
-      if (request.round == StoreRound::boundaries) {
-        return {.entries = read_legacy_boundaries(call_legacy_peer, request), .has_all_entries = true};
-      }
-      StoreReply reply = read_peer(peer, request, entry_count);
-      if (!reply.needs_boundaries_round) return reply;
-      if (!shares_archive || reply.entries.size() * peers_.size() <= kMaxDuplicateEntryCount) {
-        reply.has_all_entries = request.filter.minutes == MinuteRange{};
-        reply.needs_boundaries_round = !reply.has_all_entries;
-        return reply;
-      }
-    } catch (const PeerReplyError& error) {
-      if (!is_legacy_entry_limit_error(error) || (!shares_archive && request.round != StoreRound::keys)) throw;
-      if (!shares_archive) {
-        StoreReply reply{.entries = read_legacy_range(call_legacy_peer, request.filter, request.max_entry_count),
-                         .has_all_entries = request.filter.minutes == MinuteRange{}};
-        reply.needs_boundaries_round = !reply.has_all_entries;
-        entry_count += reply.entries.size();
-        return reply;
-      }
-    }
-    return {.entries = read_legacy_log(call_legacy_peer, request.filter), .has_all_entries = true};
-  }
-
   std::string archive_;
   SqlOptions options_;
   std::vector<FleetMember> peers_;
@@ -248,7 +190,6 @@ class PeerReader {
   std::map<GatewayId, std::uint64_t> run_numbers_;
   // The first round of a query sets the rest.
   std::vector<FleetMember> pending_peers_;
-  std::vector<FleetMember> legacy_peers_;  // Those that need StoreRound::boundaries.
   std::string archive_identity_;
   std::map<GatewayId, WatermarkSizes> archived_sizes_;
 };
@@ -258,14 +199,13 @@ class PeerReader {
 PeerReply answer_ledger_request(const LedgerSources& sources, const std::string& known_archive_identity,
                                 const LedgerRequest& request, std::size_t max_entry_count) {
   const std::filesystem::path& data_directory = sources.data_directories.front();
-  check_archive_migration({data_directory, sources.archive});
-  if (!request.round) return answer_legacy_request(sources, request, max_entry_count);
-  const LedgerRoundRequest& round = *request.round;
-  const std::vector<ConnectionKey> keys = decode_keys(round.keys);
+  // The caller has checked a shared archive, to which this gateway has added its previous ones.
+  if (request.archive_identity != known_archive_identity || known_archive_identity.empty())
+    check_previous_archives(sources.archive, sources.get_sql_options(), sources.data_directories);
+  const std::vector<ConnectionKey> keys = decode_keys(request.keys);
   try {
-    StoreReply reply = read_gateway_store(
-        sources, known_archive_identity, round,
-        {decode_filter(request, round.start_minute, round.end_minute), round.round, keys, max_entry_count});
+    StoreReply reply = read_gateway_store(sources, known_archive_identity, request,
+                                          {decode_filter(request), request.round, keys, max_entry_count});
     std::vector<ConnectionKey> known_keys = keys;
     for (const LedgerEntry& entry : reply.entries) {
       if (keys.empty() && entry.is_handover()) known_keys.push_back(entry.get_key());
@@ -278,18 +218,6 @@ PeerReply answer_ledger_request(const LedgerSources& sources, const std::string&
   } catch (const EntryLimitError&) {
     return {.ledger_round = LedgerRoundReply{.exceeds_entry_limit = true}};
   }
-}
-
-PeerLister create_peer_lister(std::function<std::vector<FleetMember>()> list_peers) {
-  return [list_peers = std::move(list_peers)]() -> std::optional<std::set<GatewayId>> {
-    try {
-      std::set<GatewayId> ids;
-      for (const FleetMember& peer : list_peers()) ids.insert(peer.addresses.gateway_id);
-      return ids;
-    } catch (const std::runtime_error&) {
-      return std::nullopt;  // Queries fail with the same error.
-    }
-  };
 }
 
 StoreReader create_peer_reader(const LedgerSources& sources, std::vector<FleetMember> peers,

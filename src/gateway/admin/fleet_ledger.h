@@ -5,7 +5,6 @@
 
 #include "gateway/admin/peer_channel.h"
 #include "gateway/archive/ledger_sources.h"
-#include "gateway/archive/remaining_gateways.h"
 
 namespace vuora {
 
@@ -25,7 +24,5 @@ using LedgerPeerCall = std::function<PeerReply(const FleetMember&, const LedgerR
 /// unless that archive shows that it has the peer's records.
 [[nodiscard]] StoreReader create_peer_reader(const LedgerSources& sources, std::vector<FleetMember> peers,
                                              LedgerPeerCall call_ledger_peer);
-
-[[nodiscard]] PeerLister create_peer_lister(std::function<std::vector<FleetMember>()> list_peers);
 
 }  // namespace vuora

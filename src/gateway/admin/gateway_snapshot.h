@@ -19,6 +19,8 @@ struct GatewaySnapshot {
   bool is_directory_connected = true;  // Always true with a static list.
   bool is_policy_synchronized = true;
   std::set<GatewayId> awaited_gateway_ids;
+  std::set<GatewayId> policy_member_ids;
+  std::uint64_t policy_revision = 0;
   std::size_t policy_entry_count = 0;
   Duration policy_reconciliation_age{};
   DialCounters dials;

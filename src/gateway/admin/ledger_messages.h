@@ -16,27 +16,20 @@ struct ArchivedSegment {
   std::size_t size = 0;
 };
 
-struct LedgerRoundRequest {
-  StoreRound round = StoreRound::keys;
-  std::int64_t start_minute = 0;
-  std::int64_t end_minute = 0;
-  std::vector<EncodedConnectionKey> keys;
-  /// A peer that writes to the caller's archive reads only its log, beyond `archived_segments`.
-  std::string archive_identity;
-  std::vector<ArchivedSegment> archived_segments;
-  Duration archive_timeout{};
-};
-
 /// The peer replies with entries of its log and its archive.
 struct LedgerRequest {
   std::optional<std::string> account;
   std::optional<SessionId> session_id;
   std::optional<GatewayId> gateway_id;
-  /// The next three are for release 0.2.0, which has no rounds and applies the filter by itself.
   std::int64_t start_minute = 0;
   std::int64_t end_minute = 0;
   bool needs_every_minute = false;
-  std::optional<LedgerRoundRequest> round;
+  StoreRound round = StoreRound::keys;
+  std::vector<EncodedConnectionKey> keys;
+  /// A peer that writes to the caller's archive reads only its log, beyond `archived_segments`.
+  std::string archive_identity;
+  std::vector<ArchivedSegment> archived_segments;
+  Duration archive_timeout{};
 };
 
 struct LedgerRoundReply {

@@ -187,7 +187,7 @@ void add_fleet_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
   metrics.add_value("policy_synchronized", "0 while the gateway catches up and refuses every token.",
                     snapshot.is_policy_synchronized);
   metrics.add_value("policy_entries", "Entries in the policy table.", snapshot.policy_entry_count);
-  metrics.add_value("policy_reconciliation_age_seconds", "Time since the policy table was compared with a peer's.",
+  metrics.add_value("policy_reconciliation_age_seconds", "Time since the policy log was known to be current.",
                     to_seconds(snapshot.policy_reconciliation_age));
 }
 

@@ -80,8 +80,13 @@ void print_keys(AdminClient& client, TableFormat format) {
   print_json_rows(std::cout, format, client.send_get("/v1/keys"));
 }
 
-void accept_policy_table(AdminClient& client, TableFormat format) {
+void accept_policy_log(AdminClient& client, TableFormat format) {
   print_json_rows(std::cout, format, client.send_post("/v1/policy/accept", Json::object()));
+}
+
+void request_retirement(AdminClient& client, GatewayId gateway_id, bool is_forced, TableFormat format) {
+  print_json_rows(std::cout, format,
+                  client.send_post(fmt::format("/v1/gateways/{}/retire", gateway_id), {{"force", is_forced}}));
 }
 
 void print_status(AdminClient& client, const StatusQuery& query, TableFormat format) {

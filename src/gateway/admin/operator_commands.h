@@ -34,7 +34,8 @@ void print_sessions(AdminClient& client, const std::optional<std::string>& accou
 
 void request_key_rotation(AdminClient& client, std::optional<std::uint32_t> overlap_s, TableFormat format);
 void print_keys(AdminClient& client, TableFormat format);
-void accept_policy_table(AdminClient& client, TableFormat format);
+void accept_policy_log(AdminClient& client, TableFormat format);
+void request_retirement(AdminClient& client, GatewayId gateway_id, bool is_forced, TableFormat format);
 
 /// Selects the fleet unless one of the ids is set.
 struct StatusQuery {

@@ -16,14 +16,6 @@ constexpr std::size_t kMaxCallThreadCount = 512;
 /// Keeps the rate of updates up to a round trip of 450 ms, and bounds their queue on a slow link.
 constexpr int kMaxUnansweredUpdateCount = 5;
 
-std::vector<ClusterKey> list_file_keys(const PolicyStore& policy) {
-  std::vector<ClusterKey> keys;
-  for (const KeyState& state : policy.get_key_states()) {
-    if (!state.rotation_time) keys.push_back(state.key);
-  }
-  return keys;
-}
-
 /// Returns the `session_id` claim of a call to `gateway_id`.
 SessionId encode_callee_id(GatewayId gateway_id) { return SessionId{gateway_id} + 1; }
 
@@ -34,7 +26,7 @@ std::string describe_wrong_callee(std::uint64_t expected_id, GatewayId actual_id
 ClusterKey derive_peer_key(const ClusterKey& key) { return {key.key_id, derive_secret(key.secret, "vuora peer", {})}; }
 
 std::optional<ClusterKey> find_peer_key(const PolicyStore& policy, std::uint32_t key_id) {
-  const std::vector<ClusterKey> keys = list_file_keys(policy);
+  const std::vector<ClusterKey> keys = policy.list_file_keys();
   const auto key = std::ranges::find(keys, key_id, &ClusterKey::key_id);
   return key != keys.end() ? std::optional(derive_peer_key(*key)) : std::nullopt;
 }
@@ -106,11 +98,11 @@ OutgoingPeerConnection connect_to_peer(const FleetMember& peer, std::span<const 
 }
 
 Duration choose_reply_timeout(const PeerRequest& request) {
-  if (const auto* push = std::get_if<PolicyPush>(&request)) return push->disk_timeout + kPeerTimeout;
+  if (const auto* call = std::get_if<PolicyCall>(&request))
+    return kPeerTimeout + (call->request.forwarded.changes.empty() ? Duration{} : PolicyIo::kMaxForwardWait);
   const auto* ledger_request = std::get_if<LedgerRequest>(&request);
   if (ledger_request == nullptr) return kPeerTimeout;
-  if (!ledger_request->round) return kLedgerReplyTimeout;
-  return std::min(ledger_request->round->archive_timeout + kPeerTimeout, kLedgerReplyTimeout);
+  return std::min(ledger_request->archive_timeout + kPeerTimeout, kLedgerReplyTimeout);
 }
 
 PeerReply receive_peer_reply(PeerMessageStream& stream, GatewayId peer_id, Duration timeout) {
@@ -125,7 +117,7 @@ PeerReply receive_peer_reply(PeerMessageStream& stream, GatewayId peer_id, Durat
 }  // namespace
 
 PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const PeerRequest& request) {
-  return call_peer(peer, list_file_keys(policy), request);
+  return call_peer(peer, policy.list_file_keys(), request);
 }
 
 PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys, const PeerRequest& request) {
@@ -151,7 +143,7 @@ PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_ke
 }
 
 PeerConnection open_peer_connection(const FleetMember& peer, const PolicyStore& policy) {
-  const OutgoingPeerConnection connection = connect_to_peer(peer, list_file_keys(policy), kPeerTimeout);
+  const OutgoingPeerConnection connection = connect_to_peer(peer, policy.list_file_keys(), kPeerTimeout);
   return [stream = connection.stream, &policy, key = derive_peer_key(connection.file_key),
           id = peer.addresses.gateway_id, unanswered_count = 0, max_unanswered_count = 0](MirrorUpdate update) mutable {
     check_peer_key(policy, key);

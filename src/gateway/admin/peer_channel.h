@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "core/ledger/record_mirror.h"
+#include "core/policy/policy_io.h"
 #include "gateway/admin/ledger_messages.h"
 #include "gateway/admin/peer_errors.h"
 #include "gateway/admin/policy_store.h"
@@ -20,22 +21,10 @@ namespace vuora {
 
 class PeerMessageStream;
 
-/// The peer merges `entries`, and replies once they are on its disk. The reply has those whose time must rise.
-struct PolicyPush {
-  std::vector<PolicyEntry> entries;
-  /// Sent instead of `entries`, for `is_synchronized` and the result of PolicyStore::raise_entries, without a merge.
-  /// Release 0.2.0 ignores it.
-  std::vector<PolicyEntry> proposed_entries;
-  std::vector<PolicyEntry> queried_entries;  // Sent instead of `entries`, for `entry_ages`.
-  Duration disk_timeout{};                   // Extends the wait for the peer's disk.
-  /// Sent instead of `entries` by a gateway that takes no more changes, and whose table the peer has.
-  std::optional<GatewayId> stopping_gateway_id;
-};
-
-/// The peer replies with its digests, and with the entries of each bucket whose digest differs.
-struct PolicyPull {
-  PolicyTable::Digests digests{};
-  bool is_synchronized = false;
+struct PolicyCall {
+  PolicyRequest request;
+  std::uint64_t sqlite_file_id = 0;  // See compute_sqlite_file_id.
+  Duration uptime{};
 };
 
 VUORA_ENUM(GatewayOperation, get_summary, get_details, get_session, start_drain, list_sessions);
@@ -44,9 +33,8 @@ VUORA_ENUM(GatewayOperation, get_summary, get_details, get_session, start_drain,
 struct GatewayRequest {
   GatewayOperation operation = GatewayOperation::get_summary;
   SessionId session_id = 0;
-  std::optional<std::string> account;            // For list_sessions.
-  std::optional<FleetMember> caller;             // Set by a gateway that the peer may not find in the directory.
-  std::optional<GatewayId> stopping_gateway_id;  // The caller's, if it is about to leave the directory and exit.
+  std::optional<std::string> account;  // For list_sessions.
+  std::optional<FleetMember> caller;   // Set by a gateway that the peer may not find in the directory.
 };
 
 /// The peer adds the entries to its ledger.
@@ -55,27 +43,19 @@ struct LedgerPush {
   std::optional<GatewayRun> run;  // Sent instead of `entries`. See GatewayRunList.
 };
 
-using PeerRequest =
-    std::variant<PolicyPush, PolicyPull, GatewayRequest, LedgerRequest, LedgerPush, MirrorUpdate, LoadExchange>;
+using PeerRequest = std::variant<PolicyCall, GatewayRequest, LedgerRequest, LedgerPush, MirrorUpdate, LoadExchange>;
 
 struct PeerReply {
   std::string error;  // Empty on success.
   std::string json;
-  std::optional<PolicyTable::Digests> digests;
-  std::vector<PolicyEntry> entries;
-  std::vector<LedgerEntry> ledger_entries;                  // For get_session and LedgerRequest.
-  bool is_synchronized = false;                             // For PolicyPull, as is the next.
-  std::optional<std::vector<GatewayId>> previous_peer_ids;  // Set while it catches up, unless its disk was empty.
-  std::optional<GatewayId> gateway_id;                      // PeerServer sets it.
-  std::int64_t wall_time_ns = 0;                            // For PolicyPush and PolicyPull. 0 in release 0.2.0.
-  std::vector<SessionId> active_session_ids;                // For GatewayRequest, as are the next two.
-  std::vector<SessionId> standby_session_ids;               // Those with both ends attached.
-  std::string log_error;                                    // Why the reply to get_session lacks `ledger_entries`.
-  std::optional<LedgerRoundReply> ledger_round;             // For a LedgerRequest with a round.
-  std::vector<Duration> entry_ages;                         // PolicyStore::get_entry_age of each queried entry.
-  std::vector<GatewayId> accepted_peer_ids;                 // Taken as gone. For PolicyPull, as is the next.
-  std::uint64_t host_record_id = 0;                         // HostChangeRecord::get_id. 0 in release 0.2.0.
-  std::optional<LoadChanges> load_changes;                  // For LoadExchange.
+  std::optional<PolicyReply> policy;
+  std::vector<LedgerEntry> ledger_entries;       // For get_session and LedgerRequest.
+  std::optional<GatewayId> gateway_id;           // PeerServer sets it.
+  std::vector<SessionId> active_session_ids;     // For GatewayRequest, as are the next two.
+  std::vector<SessionId> standby_session_ids;    // Those with both ends attached.
+  std::string log_error;                         // Why the reply to get_session lacks `ledger_entries`.
+  std::optional<LedgerRoundReply> ledger_round;  // For LedgerRequest.
+  std::optional<LoadChanges> load_changes;       // For LoadExchange.
 };
 
 /// Blocks for at most a second per step, except for the reply to a LedgerRequest. Throws std::exception if the call

@@ -42,6 +42,13 @@ std::optional<double> RequestFields::read_number(const std::string& name) const 
   return value.get<double>();
 }
 
+std::optional<bool> RequestFields::read_boolean(const std::string& name) const {
+  const json value = fields_.value(name, json());
+  if (value.is_null()) return std::nullopt;
+  if (!value.is_boolean()) throw InputError(name + " must be true or false");
+  return value.get<bool>();
+}
+
 void RequestFields::require_field(const std::string& name) const {
   if (fields_.value(name, json()).is_null()) throw InputError(name + " is required");
 }

@@ -18,6 +18,7 @@ class RequestFields {
   [[nodiscard]] std::optional<std::uint64_t> read_integer(const std::string& name, std::uint64_t minimum,
                                                           std::uint64_t maximum) const;
   [[nodiscard]] std::optional<double> read_number(const std::string& name) const;
+  [[nodiscard]] std::optional<bool> read_boolean(const std::string& name) const;
   void require_field(const std::string& name) const;
 
  private:

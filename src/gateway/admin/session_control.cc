@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/error.h"
+#include "gateway/admin/account_request.h"
 #include "gateway/admin/request_fields.h"
 #include "gateway/admin/token_request.h"
 #include "platform/io/clock.h"
@@ -15,14 +16,14 @@ static_assert(PolicyTable::kSessionRetention > kMaxTokenLifetime);
 
 /// About 250 MB of memory. Revocations may exceed it by a tenth.
 constexpr std::size_t kMaxEntryCount = 2'000'000;
+constexpr std::size_t kMaxAccountCount = 100'000;
 /// Keeps the random ids of rotated keys apart from the small ids in key files.
 constexpr std::uint32_t kRotatedKeyIdBit = 1U << 30;
 
 /// A gateway that may lack a revocation or a key rotation must sign no token.
 void require_synchronized(const PolicyStore& policy) {
   if (policy.is_serving()) return;
-  throw HttpError(kHttpUnavailable,
-                  "this gateway has not received the fleet's current policy table yet; use another gateway");
+  throw HttpError(kHttpUnavailable, "this gateway's policy log is not known to be current; use another gateway");
 }
 
 std::int64_t read_lifetime(const RequestFields& fields) {
@@ -43,10 +44,13 @@ HttpRoutes SessionControl::create_routes() {
       {"POST /v1/sessions/{id}/end", create_change_route(PolicyKind::session_end)},
       {"POST /v1/sessions/{id}/revoke", create_change_route(PolicyKind::session_revocation)},
       {"POST /v1/keys/rotate", create_json_route(std::bind_front(&SessionControl::rotate_key, this))},
-      {"POST /v1/policy/accept", create_json_route(std::bind_front(&SessionControl::accept_table, this))},
+      {"POST /v1/policy/accept", create_json_route(std::bind_front(&SessionControl::accept_log, this))},
+      {"POST /v1/gateways/{id}/retire", create_json_route(std::bind_front(&SessionControl::retire_gateway, this))},
+      {"PUT /v1/accounts/{name}", create_json_route(std::bind_front(&SessionControl::put_account, this))},
+      {"GET /v1/accounts", create_json_route([this](const HttpRequest&) { return list_accounts(); })},
       {"GET /v1/keys", create_json_route([this](const HttpRequest&) { return list_keys(); })},
   };
-  // These wait for no silent gateway.
+  // These must not queue behind status requests that wait for a silent gateway.
   for (const char* key :
        {"POST /v1/tokens", "POST /v1/tokens/renew", "POST /v1/sessions/{id}/revoke", "POST /v1/policy/accept"}) {
     routes.at(key).is_urgent = true;
@@ -55,7 +59,7 @@ HttpRoutes SessionControl::create_routes() {
 }
 
 Json SessionControl::issue_tokens(const HttpRequest& request) const {
-  replicator_.wait_for_missed_changes();
+  service_.wait_for_missed_changes();
   require_synchronized(policy_);
   const RequestFields fields(request, {"session_id", "account", "role", "weight", "lifetime_s", "max_mbps"});
   fields.require_field("session_id");
@@ -68,24 +72,24 @@ Json SessionControl::issue_tokens(const HttpRequest& request) const {
     tokens.role = parse_enum<Role>(*role);
     if (!tokens.role) throw InputError(R"(role must be "desktop" or "client")");
   }
-  if (policy_.find_entry(PolicyKind::session_revocation, tokens.session_id)) {
+  if (policy_.get_table().find_entry(PolicyKind::session_revocation, tokens.session_id)) {
     throw HttpError(kHttpForbidden, fmt::format("session {} is revoked; use a new session_id", tokens.session_id));
   }
-  const std::optional<PolicyEntry> weight_change = policy_.find_entry(PolicyKind::session_weight, tokens.session_id);
-  const std::optional<PolicyEntry> end = policy_.find_entry(PolicyKind::session_end, tokens.session_id);
+  const std::optional<PolicyEntry> weight_change =
+      policy_.get_table().find_entry(PolicyKind::session_weight, tokens.session_id);
+  const std::optional<PolicyEntry> end = policy_.get_table().find_entry(PolicyKind::session_end, tokens.session_id);
   if (!tokens.weight && weight_change && (!end || end->time_ns < weight_change->time_ns)) {
     tokens.weight = weight_change->weight;
   }
   tokens.policy_version = {end ? end->time_ns : 0, weight_change ? weight_change->time_ns : 0};
-  const WallTime issue_time = policy_.get_entry_time();
+  const WallTime issue_time = policy_.get_issue_time();
   Json issued = issue_session_tokens(policy_.get_key_states().front().key, tokens, issue_time);
-  record_issue_time(tokens.session_id, issue_time);
   for (const Json& token : issued) audit_token("token_issued", token);
   return issued;
 }
 
 Json SessionControl::renew_token(const HttpRequest& request) const {
-  replicator_.wait_for_missed_changes();
+  service_.wait_for_missed_changes();
   if (!policy_.is_synchronized()) require_synchronized(policy_);
   const RequestFields fields(request, {"token", "lifetime_s"});
   fields.require_field("token");
@@ -96,13 +100,17 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   const std::optional<ClusterKey> key = policy_.find_key(token->claims.key_id);
   if (!key || !verify_token(*key, *token)) throw HttpError(kHttpForbidden, "token was not issued by this fleet");
   // Read first, so that a concurrent change applies to the old token or to the new one.
-  const PolicyVersion current_version = read_policy_version(token->claims.session_id);
+  std::int64_t max_time_ns = policy_.get_issue_time().time_since_epoch().count() - 1;
+  for (const PolicyKind kind : {PolicyKind::session_end, PolicyKind::session_weight, PolicyKind::offline_token_end}) {
+    const std::optional<PolicyEntry> entry = policy_.get_table().find_entry(kind, token->claims.session_id);
+    max_time_ns = std::max(max_time_ns, entry ? entry->time_ns : 0);
+  }
   const ClusterKey signing_key = policy_.get_key_states().front().key;
   const AccessDecision decision = policy_.check_claims(token->claims);
   if (decision.refusal) {
     throw HttpError(kHttpForbidden, fmt::format("token is refused: {}", get_enum_name(*decision.refusal)));
   }
-  const WallTime now = policy_.get_entry_time();
+  const WallTime now = policy_.get_issue_time();
   TokenClaims claims = token->claims;
   claims.weight = decision.weight;
   claims.admission_time.reset();
@@ -110,8 +118,6 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   // A change that has not yet reached this gateway applies to the new token too. A version that is derived from an
   // issue time is as wrong as its signer's clock, so it is limited to the present or to the last known change.
   if (const PolicyVersion version = get_policy_version(claims); is_derived_from_issue_time(version)) {
-    const std::int64_t max_time_ns = std::max<std::int64_t>(
-        {now.time_since_epoch().count() - 1, current_version.end_time_ns, current_version.weight_time_ns});
     const std::int64_t time_ns = std::min(version.end_time_ns, max_time_ns);
     claims.policy_version = PolicyVersion{time_ns, time_ns};
   }
@@ -119,7 +125,6 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   // from `issue_time`, so it moves back by at most a quarter of the lifetime.
   claims.issue_time = std::clamp(claims.issue_time, now - ((claims.expiry_time - now) / 4), now);
   Json renewed = describe_token(issue_token(signing_key, claims));
-  record_issue_time(claims.session_id, claims.issue_time);
   audit_token("token_renewed", renewed);
   return renewed;
 }
@@ -140,13 +145,14 @@ Json SessionControl::change_session(PolicyKind kind, const HttpRequest& request)
     std::ignore = RequestFields(request, {});
   }
   const std::size_t limit = kind == PolicyKind::session_revocation ? kMaxEntryCount * 11 / 10 : kMaxEntryCount;
-  if (policy_.get_entry_count() >= limit) {
+  if (policy_.get_table().count_entries() >= limit) {
     throw HttpError(kHttpUnavailable, fmt::format("the policy table has reached its limit of {} entries", limit));
   }
   audit_log_.write_event(get_enum_name(kind), result);
-  const CommitResult commit = replicator_.commit_entry(entry);
-  result["archived"] = commit.is_archived;
-  result["time"] = format_wall_time(commit.time);
+  entry.time_ns = get_wall_time().time_since_epoch().count();
+  service_.commit_change(entry);
+  result["archived"] = true;
+  result["time"] = format_wall_time(policy_.get_table().find_entry(kind, entry.subject_id).value_or(entry).get_time());
   return result;
 }
 
@@ -158,22 +164,51 @@ Json SessionControl::rotate_key(const HttpRequest& request) {
                           .overlap_s = static_cast<std::uint32_t>(overlap_s.value_or(kMaxTokenLifetime.count())),
                           .secret = generate_random<Secret>()};
   audit_log_.write_event(get_enum_name(entry.kind), {{"key_id", entry.subject_id}, {"overlap_s", entry.overlap_s}});
-  const CommitResult commit = replicator_.commit_entry(entry);
+  service_.commit_change(entry);
   Json keys = describe_keys();
-  for (Json& key : keys) key["archived"] = key["key_id"] == entry.subject_id ? Json(commit.is_archived) : Json();
+  for (Json& key : keys) key["archived"] = key["key_id"] == entry.subject_id ? Json(true) : Json();
   return keys;
 }
 
-Json SessionControl::accept_table(const HttpRequest& request) {
+Json SessionControl::accept_log(const HttpRequest& request) {
   std::ignore = RequestFields(request, {});
-  Json result{{"skipped_gateways", fmt::format("{}", fmt::join(replicator_.end_catch_up(), " "))},
-              {"policy_entries", policy_.get_entry_count()}};
+  Json result{{"skipped_gateways", fmt::format("{}", fmt::join(service_.accept_log(), " "))},
+              {"policy_entries", policy_.get_table().count_entries()}};
   audit_log_.write_event("policy_accepted", result);
   return result;
 }
 
+Json SessionControl::retire_gateway(const HttpRequest& request) {
+  const auto gateway_id = static_cast<GatewayId>(
+      parse_parameter("the gateway id", request.path_parameter, 0, std::numeric_limits<GatewayId>::max()));
+  const bool is_forced = RequestFields(request, {"force"}).read_boolean("force").value_or(false);
+  service_.retire_gateway(gateway_id, is_forced);
+  Json result{{"retired_gateway_id", gateway_id},
+              {"force", is_forced},
+              {"policy_members", fmt::format("{}", fmt::join(service_.get_member_ids(), " "))}};
+  audit_log_.write_event("gateway_retired", result);
+  return result;
+}
+
+Json SessionControl::put_account(const HttpRequest& request) {
+  const AccountSettings account = parse_account(request);
+  if (!policy_.find_account(account.name) && policy_.get_table().count_accounts() >= kMaxAccountCount)
+    throw InputError(fmt::format("the fleet has reached its limit of {} accounts", kMaxAccountCount));
+  audit_log_.write_event("account_changed", describe_account(account));
+  service_.commit_change(account);
+  return describe_account(account);
+}
+
+Json SessionControl::list_accounts() const {
+  require_synchronized(policy_);
+  Json accounts = Json::array();
+  for (const AccountSettings& account : policy_.get_table().list_accounts())
+    accounts.push_back(describe_account(account));
+  return accounts;
+}
+
 Json SessionControl::list_keys() const {
-  replicator_.wait_for_missed_changes();
+  service_.wait_for_missed_changes();
   require_synchronized(policy_);
   return describe_keys();
 }
@@ -182,7 +217,7 @@ Json SessionControl::describe_keys() const {
   const WallTime now = get_wall_time();
   Json keys = Json::array();
   for (const KeyState& state : policy_.get_key_states()) {
-    const char* validity = state.is_retired(now) ? "retired" : "accepted";
+    const char* validity = state.is_retired(now, get_monotonic_time()) ? "retired" : "accepted";
     keys.push_back({{"key_id", state.key.key_id},
                     {"source", state.rotation_time ? "rotation" : "key_file"},
                     {"state", keys.empty() ? "signing" : validity},
@@ -192,18 +227,6 @@ Json SessionControl::describe_keys() const {
     }
   }
   return keys;
-}
-
-PolicyVersion SessionControl::read_policy_version(SessionId session_id) const {
-  const auto read_time = [&](PolicyKind kind) {
-    return policy_.find_entry(kind, session_id).value_or(PolicyEntry{}).time_ns;
-  };
-  return {read_time(PolicyKind::session_end), read_time(PolicyKind::session_weight)};
-}
-
-void SessionControl::record_issue_time(SessionId session_id, WallTime issue_time) const {
-  policy_.record_issue_time(session_id, issue_time);
-  replicator_.request_save();
 }
 
 }  // namespace vuora

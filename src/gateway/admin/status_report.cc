@@ -140,6 +140,8 @@ Json describe_gateway(const GatewaySnapshot& snapshot) {
                  {"fleet_members", snapshot.member_count},
                  {"directory_connected", snapshot.is_directory_connected},
                  {"policy_entries", snapshot.policy_entry_count},
+                 {"policy_revision", snapshot.policy_revision},
+                 {"policy_members", fmt::format("{}", fmt::join(snapshot.policy_member_ids, " "))},
                  {"awaited_gateways", fmt::format("{}", fmt::join(snapshot.awaited_gateway_ids, " "))},
                  {"disk_error", health.disk.current_error},
                  {"archive_error", health.archive.current_error},

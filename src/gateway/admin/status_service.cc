@@ -29,7 +29,7 @@ HttpRoutes StatusService::create_monitoring_routes(bool are_metrics_public) cons
     return create_text_response(kHttpOk, "ok\n");
   };
   const auto get_readiness = [this](const HttpRequest&) {
-    if (!policy_.is_serving()) return create_text_response(kHttpUnavailable, "waiting for the policy table\n");
+    if (!policy_.is_serving()) return create_text_response(kHttpUnavailable, "waiting for the policy log\n");
     return gateway_.is_draining() ? create_text_response(kHttpUnavailable, "draining\n")
                                   : create_text_response(kHttpOk, "ready\n");
   };
@@ -71,10 +71,6 @@ HttpRoutes StatusService::create_status_routes() const {
 
 PeerReply StatusService::handle_request(const GatewayRequest& request) const {
   if (request.caller) fleet_.add_unregistered_peer(*request.caller);
-  if (request.stopping_gateway_id) {
-    fleet_.record_peer_stop(*request.stopping_gateway_id);
-    return {};
-  }
   if (request.operation == GatewayOperation::start_drain) gateway_.start_drain();
   const GatewaySnapshot snapshot = gateway_.take_snapshot();
   PeerReply reply;
@@ -122,7 +118,7 @@ void StatusService::add_log_entries(SessionId session_id, PeerReply& reply) cons
 
 Json StatusService::list_fleet_sessions(const GatewayRequest& request) const {
   if (!fleet_.is_complete() && fleet_.get_member_count() == 1 &&
-      policy_.get_previous_peer_ids() != std::set<GatewayId>{}) {
+      gateway_.take_snapshot().policy_member_ids.size() != 1) {
     throw HttpError(kHttpUnavailable, "the other gateways are unknown until this one has reached etcd; ask another");
   }
   // The snapshots of one round are not simultaneous, so a session that moves can be missing from all of them.

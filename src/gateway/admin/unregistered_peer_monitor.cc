@@ -11,8 +11,6 @@ constexpr std::size_t kMaxProbedPeerCount = 8;
 constexpr int kMaxProbeTimeoutCount = 3;
 /// Bounds the probes that one unregistered peer gets from the whole fleet to 50 a second.
 constexpr Duration kProbeIntervalPerMember = 20ms;
-/// announce_stop starts no call after this long.
-constexpr Duration kStopAnnouncementTimeout = 1s;
 
 }  // namespace
 
@@ -21,15 +19,6 @@ UnregisteredPeerMonitor::UnregisteredPeerMonitor(Fleet& fleet, const PolicyStore
         probe_peers();
         return kPeerProbeInterval;
       }) {}
-
-void UnregisteredPeerMonitor::announce_stop() {
-  task_.reset();
-  const Timestamp deadline = get_monotonic_time() + kStopAnnouncementTimeout;
-  call_members(fleet_.get_serving_members(), [&](const FleetMember& peer) {
-    if (peer.addresses.gateway_id == fleet_.get_local_id() || get_monotonic_time() >= deadline) return;
-    call_peer(peer, policy_, GatewayRequest{.stopping_gateway_id = fleet_.get_local_id()});
-  });
-}
 
 void UnregisteredPeerMonitor::probe_peers() {
   const Timestamp now = get_monotonic_time();
@@ -47,21 +36,17 @@ void UnregisteredPeerMonitor::probe_peers() {
       return;
     }
     ProbeState& state = states_.at(peer.addresses.gateway_id);
-    bool is_silent = true;
     try {
       call_peer(peer, policy_, request);
       state = {now + (kProbeIntervalPerMember * fleet_.get_member_count())};
     } catch (const PeerTimeoutError&) {
       ++state.timeout_count;
-    } catch (const PeerUnreachableError&) {
-      state.timeout_count = kMaxProbeTimeoutCount;
     } catch (const std::exception&) {
-      is_silent = false;
       state.timeout_count = kMaxProbeTimeoutCount;
     }
     if (state.timeout_count < kMaxProbeTimeoutCount) return;
     state = {};
-    fleet_.remove_unregistered_peer(peer.addresses.gateway_id, is_silent);
+    fleet_.remove_unregistered_peer(peer.addresses.gateway_id);
   });
 }
 

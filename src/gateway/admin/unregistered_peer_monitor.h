@@ -14,9 +14,6 @@ class UnregisteredPeerMonitor {
  public:
   UnregisteredPeerMonitor(Fleet& fleet, const PolicyStore& policy);
 
-  /// Ends the probes, and tells the peers that this gateway is stopping, so that they do not count it as silent.
-  void announce_stop();
-
  private:
   struct ProbeState {
     Timestamp due_time;

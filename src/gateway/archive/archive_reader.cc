@@ -99,11 +99,7 @@ std::map<GatewayId, WatermarkSizes> ArchiveReader::read_watermark_sizes() {
 
 bool ArchiveReader::covers_gateway(GatewayId gateway_id, MinuteRange minutes, std::uint64_t run_number, WallTime now) {
   const ProgressByGateway progress_by_gateway = read_upload_progress(*connection_, schema_, gateway_id);
-  if (!progress_by_gateway.contains(gateway_id)) {
-    // Releases up to 0.2.0 upload without recording their progress, and announce no run.
-    return run_number == 0 && read_watermark_sizes().contains(gateway_id) &&
-           !has_unfinished_connection(*connection_, gateway_id, minutes);
-  }
+  if (!progress_by_gateway.contains(gateway_id)) return false;
   const UploadProgress& progress = progress_by_gateway.at(gateway_id);
   // A gateway whose clock was ahead may have logged earlier minutes after its correction.
   if (minutes.end <= progress.end_minute && progress.end_minute <= floor_to_minute(now) + kMaxProgressClockLead)

@@ -15,8 +15,6 @@ namespace vuora {
 namespace {
 
 constexpr std::int64_t kSchemaVersion = 1;
-/// It stays empty. See has_origin_table.
-constexpr std::string_view kOriginTableName = "ledger_origin";
 
 /// `ledger_connections` has the best records of each connection, and `ledger_minutes` its cumulative records by minute.
 /// `ledger_uploads` names the connections that a gateway uploaded, and `ledger_watermarks` the size of each log file.
@@ -48,8 +46,7 @@ constexpr std::array kIndexes{
 
 /// `ledger_accounts` names the connections of each account and day a second time, which reveals a damaged index.
 /// `ledger_expired` has the keys of deleted connections, with the retention's limit at that time.
-/// `ledger_stops` has the state at each gateway's last progress or stop, and `ledger_markers` ArchiveMigration's
-/// markers.
+/// `ledger_stops` has the state at each gateway's last progress or stop, and `ledger_markers` ArchiveList's markers.
 constexpr std::array kAddedTables{
     R"(ledger_progress (
          uploader_id BIGINT PRIMARY KEY, end_minute BIGINT NOT NULL, is_stopped BIGINT NOT NULL,
@@ -160,14 +157,6 @@ ArchiveSchema read_archive_schema(SqlConnection& connection, bool is_writer) {
 
 bool has_archive_schema(SqlConnection& connection) { return read_archive_schema(connection) != ArchiveSchema::absent; }
 
-bool has_origin_table(SqlConnection& connection) {
-  bool has_table = false;
-  connection.execute_statement(std::string(connection.get_dialect().list_tables), {}, [&](const SqlRow& row) {
-    has_table = has_table || view_as_text(row.get_bytes(0)) == kOriginTableName;
-  });
-  return has_table;
-}
-
 void create_archive_schema(SqlConnection& connection) {
   const SqlDialect& dialect = connection.get_dialect();
   const auto execute_sql = [&](std::string_view sql) { connection.execute_statement(std::string(sql), {}, {}); };
@@ -176,7 +165,6 @@ void create_archive_schema(SqlConnection& connection) {
   if (!has_archive_schema(connection)) {
     for (const char* table : kTables) execute_sql(fmt::format("CREATE TABLE {} {}", table, dialect.table_options));
     for (const char* index : kIndexes) execute_sql(fmt::format("CREATE INDEX {}", index));
-    execute_sql(fmt::format("CREATE TABLE IF NOT EXISTS {} (unused BIGINT)", kOriginTableName));
     execute_sql(fmt::format("INSERT INTO ledger_schema VALUES ({})", kSchemaVersion));
   }
   // The restore of an earlier release's dump leaves these in place.

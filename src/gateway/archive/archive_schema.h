@@ -19,8 +19,6 @@ enum class ArchiveSchema : std::uint8_t { absent, initial, restricted, current }
 /// Both throw ArchiveError if a later release created the tables.
 [[nodiscard]] ArchiveSchema read_archive_schema(SqlConnection& connection, bool is_writer = false);
 [[nodiscard]] bool has_archive_schema(SqlConnection& connection);
-/// Returns whether a release after 0.2.0 created the first tables.
-[[nodiscard]] bool has_origin_table(SqlConnection& connection);
 /// Creates the missing tables. Several gateways may call this at once.
 void create_archive_schema(SqlConnection& connection);
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/ledger/ledger.h"
-#include "gateway/archive/archive_migration.h"
+#include "gateway/archive/archive_list.h"
 #include "gateway/archive/archive_retention.h"
 #include "gateway/archive/backlog_time_file.h"
 #include "gateway/archive/file_storage.h"
@@ -80,14 +80,11 @@ struct LedgerService::Components {
                                               fmt::format("{} {}", config.gateway_id, config.client_address))),
         clock(config.data_directory / "retention_clock.v1"),
         backlog_time_file(config.data_directory / "archive_backlog_time.v1", clock.read_time()),
-        migration(
-            {config.data_directory, config.archive, config.gateway_id, config.log_retention,
-             config.archive_retention.value_or(0s), config.leave_database},
-            [this] { return open_archive_connection(); }, [this] { return is_past_stop_deadline(); }),
+        archive_list(config.data_directory, config.gateway_id, config.archive),
         runs(config.data_directory, config.gateway_id, clock.read_time().wall),
         storage(get_ledger_directory(config.data_directory)),
         recovered_backlog(recover_backlog(memory)),
-        progress_writer(runs.get_local_run(), storage, [this] { return connect_archive(); }),
+        progress_writer(runs.get_local_run(), storage, [this] { return connect_archive(true); }),
         ledger(
             {config.gateway_id, config.log_retention, generate_random<std::uint64_t>(),
              [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); },
@@ -97,13 +94,13 @@ struct LedgerService::Components {
 
   [[nodiscard]] bool is_past_stop_deadline() const { return get_monotonic_time() >= stop_deadline.load(); }
 
-  [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const { return migration.connect_archive(); }
-
-  [[nodiscard]] std::shared_ptr<SqlArchive> open_archive_connection() const {
+  [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive(bool repeats_registration = false) const {
     const auto is_cancelled = [this] { return is_past_stop_deadline(); };
     if (is_cancelled()) throw ArchiveError("archive: no answer before the gateway stopped");
-    return std::make_shared<SqlArchive>(
+    auto archive = std::make_shared<SqlArchive>(
         config.archive, SqlOptions{.is_writer = true, .is_cancelled = is_cancelled, .stall_monitor = &archive_monitor});
+    archive_list.register_archive(*archive, repeats_registration);
+    return archive;
   }
 
   [[nodiscard]] Timestamp delete_expired_connections(ArchiveRetention& retention, LedgerTime now) const {
@@ -136,8 +133,7 @@ struct LedgerService::Components {
 
   Duration write_progress(bool is_stopping) {
     const Minute current_minute = ledger.get_current_minute();
-    return progress_writer.write_progress(current_minute, get_health(get_monotonic_time()),
-                                          migration.has_pending_copy(), is_stopping);
+    return progress_writer.write_progress(current_minute, get_health(get_monotonic_time()), is_stopping);
   }
 
   /// Saves what the next start needs besides the records.
@@ -160,7 +156,6 @@ struct LedgerService::Components {
 
   [[nodiscard]] LedgerHealth get_health(Timestamp now) const {
     LedgerHealth health = ledger.get_health(now);
-    migration.collect_health(health);
     report_stall(disk_monitor, health.disk);
     report_stall(archive_monitor, health.archive);
     return health;
@@ -181,7 +176,7 @@ struct LedgerService::Components {
   SharedMemory memory;
   LedgerClock clock;
   BacklogTimeFile backlog_time_file;
-  ArchiveMigration migration;
+  mutable ArchiveList archive_list;
   GatewayRunList runs;
   bool has_saved_state = false;
   FileStorage storage;
@@ -196,7 +191,6 @@ struct LedgerService::Components {
   std::unique_ptr<PeriodicTask> health_thread;
   std::unique_ptr<PeriodicTask> expiry_thread;
   std::unique_ptr<PeriodicTask> clock_thread;
-  std::unique_ptr<PeriodicTask> migration_thread;
   std::unique_ptr<PeriodicTask> progress_thread;
   std::unique_ptr<PeriodicTask> mirror_thread;
 };
@@ -219,8 +213,6 @@ LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(st
     components.save_state(now);
     return now.monotonic + kStateSaveInterval;
   });
-  components.migration_thread =
-      std::make_unique<PeriodicTask>("ledger-migrate", [&components] { return components.migration.run_step(); });
   components.progress_thread =
       std::make_unique<PeriodicTask>("ledger-progress", [&components] { return components.write_progress(false); });
   components.mirror_thread = std::make_unique<PeriodicTask>("ledger-mirror", [&components] {
@@ -242,12 +234,8 @@ LedgerService::~LedgerService() {
     // The archive stays in use for as long as the disk is blocked.
     if (task == LedgerTask::write_log) components_->stop_deadline = get_monotonic_time() + kStopTimeout;
   }
-  components_->migration_thread = {};
-  while (components_->migration.run_step() == 0s) {
-  }
   components_->progress_thread = {};
   components_->write_progress(true);
-  components_->migration.run_final_step();
   components_->clock_thread = {};
   components_->save_state(components_->clock.read_time());
   components_->log_health_changes(get_monotonic_time());
@@ -280,10 +268,6 @@ void LedgerService::add_peer_run(GatewayRun run) {
   components_->clock_thread->request_iteration();
 }
 
-void LedgerService::set_peer_lister(PeerLister list_peers) {
-  components_->migration.set_peer_lister(std::move(list_peers));
-}
-
 std::string LedgerService::get_archive_identity() const { return components_->progress_writer.get_archive_identity(); }
 
 std::vector<LedgerEntry> LedgerService::read_session_entries(SessionId session_id, WallTime start_time) const {
@@ -310,7 +294,7 @@ SessionHistory LedgerService::read_session_history(
   if (create_peer_reader) query.sources.read_peers = create_peer_reader(query.sources);
   LedgerGroups groups;
   try {
-    check_archive_migration({components_->config.data_directory, components_->config.archive});
+    check_previous_archives(query.sources.archive, query.sources.get_sql_options(), query.sources.data_directories);
     groups = run_ledger_query(query);
   } catch (const ArchiveError& error) {
     history.archive_error = error.what();

@@ -8,7 +8,6 @@
 #include "core/ledger/ledger_sink.h"
 #include "core/ledger/record_mirror.h"
 #include "gateway/archive/ledger_sources.h"
-#include "gateway/archive/remaining_gateways.h"
 
 namespace vuora {
 
@@ -24,7 +23,6 @@ struct LedgerServiceConfig {
   std::optional<Duration> archive_retention;
   std::string client_address;  // As advertised. It distinguishes gateways of different fleets on one host.
   decltype(LedgerConfig::copy_urgent_entries) copy_urgent_entries = LedgerConfig{}.copy_urgent_entries;
-  std::function<void(const std::string&)> leave_database = [](const std::string&) {};  // See MigrationConfig.
 };
 
 struct SessionHistory {
@@ -55,8 +53,6 @@ class LedgerService {
   /// See GatewayRunList. Neither performs I/O.
   [[nodiscard]] GatewayRun get_local_run() const;
   void add_peer_run(GatewayRun run);
-  /// See ArchiveMigration.
-  void set_peer_lister(PeerLister list_peers);
   /// See UploadProgressWriter.
   [[nodiscard]] std::string get_archive_identity() const;
 

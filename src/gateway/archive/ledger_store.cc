@@ -86,7 +86,6 @@ void StoreReply::merge_reply(StoreReply other, const StoreRequest& request) {
   std::ranges::move(other.gaps, std::back_inserter(gaps));
   std::ranges::copy(other.runs, std::back_inserter(runs));
   std::ranges::move(other.omitted_spans, std::back_inserter(omitted_spans));
-  needs_boundaries_round = needs_boundaries_round || other.needs_boundaries_round;
   has_all_entries = has_all_entries && other.has_all_entries;
 }
 

@@ -15,8 +15,7 @@ namespace vuora {
 ///   keys        the keys of at least the connections that have an entry that matches the filter
 ///   totals      one merged entry of each requested connection, and the keys of those with entries outside the range
 ///   minutes     the entries of each requested connection that affect the result, and the spans of the others
-///   boundaries  entries outside the time range, from the peers that run release 0.2.0
-VUORA_ENUM(StoreRound, keys, totals, minutes, boundaries);
+VUORA_ENUM(StoreRound, keys, totals, minutes);
 
 /// One process of a gateway. A later one has a higher number.
 struct GatewayRun {
@@ -34,7 +33,6 @@ struct StoreRequest {
   StoreRound round = StoreRound::keys;
   std::span<const ConnectionKey> keys;  // Sorted.
   std::size_t max_entry_count = kMaxQueryEntryCount;
-  std::set<SessionId> session_ids;  // For StoreRound::boundaries: those whose entries may be far from the time range.
 };
 
 /// Consecutive entries that a store has merged into the next one, because none of them corrects `previous_entry`.
@@ -60,7 +58,6 @@ struct StoreReply {
   std::vector<std::string> gaps;            // Each names records that the reply may lack, as a noun phrase.
   std::vector<GatewayRun> runs;             // Those that a peer knows of.
   std::vector<OmittedSpan> omitted_spans;
-  bool needs_boundaries_round = false;
 
   /// Adds what `request` asks for. `history` has all of the store's entries of one connection. No minute of
   /// `kept_history` is omitted.

@@ -115,12 +115,6 @@ void SqlArchive::write_stop(GatewayId uploader_id, const UploadProgress& progres
               encode_row(uploader_id, progress.unfinished_digest, uploader_id));
 }
 
-bool SqlArchive::is_empty_legacy_archive() {
-  bool has_connection = false;
-  execute_sql("SELECT 1 FROM ledger_connections LIMIT 1", {}, [&](const SqlRow&) { has_connection = true; });
-  return !has_connection && is_legacy_archive();
-}
-
 std::map<GatewayId, SegmentRange> SqlArchive::read_segment_ranges() {
   std::map<GatewayId, SegmentRange> ranges;
   execute_sql("SELECT uploader_id, MIN(segment_id), MAX(segment_id) FROM ledger_watermarks GROUP BY uploader_id", {},
@@ -129,18 +123,6 @@ std::map<GatewayId, SegmentRange> SqlArchive::read_segment_ranges() {
                                                                       SegmentId{Duration{row.get_integer(2)}}};
               });
   return ranges;
-}
-
-std::vector<NewestUpload> SqlArchive::read_newest_uploads() {
-  std::vector<NewestUpload> uploads;
-  if (schema_ == ArchiveSchema::absent) return uploads;
-  execute_sql(R"(SELECT uploader_id, segment_id, size FROM ledger_watermarks WHERE (uploader_id, segment_id) IN (
-                   SELECT uploader_id, MAX(segment_id) FROM ledger_watermarks GROUP BY uploader_id) ORDER BY 1)",
-              {}, [&](const SqlRow& row) {
-                uploads.push_back({static_cast<GatewayId>(row.get_integer(0)), SegmentId{Duration{row.get_integer(1)}},
-                                   static_cast<std::size_t>(row.get_integer(2))});
-              });
-  return uploads;
 }
 
 void SqlArchive::lock_watermarks(GatewayId uploader_id, const WatermarkSizes& required_sizes) {
@@ -165,10 +147,6 @@ void SqlArchive::write_dependent_batch(GatewayId uploader_id, const std::vector<
   write_connections(contents);
   write_minutes(uploader_id, contents);
   lock_watermarks(uploader_id, required_sizes);
-  // After a wipe, watermarks without this row would read as those of release 0.2.0, which records no progress.
-  if (!is_restricted() && std::ranges::any_of(required_sizes, [](const auto& item) { return item.second == 0; })) {
-    insert_rows("ledger_progress", {encode_progress_row(uploader_id, {})}, "DO NOTHING");
-  }
   for (const auto& [id, watermark] : watermarks) {
     const auto segment_id = static_cast<std::uint64_t>(id.time_since_epoch().count());
     execute_sql("DELETE FROM ledger_watermarks WHERE uploader_id = ? AND segment_id = ?",
@@ -217,7 +195,7 @@ void SqlArchive::write_connections(const LedgerContents& contents) {
       account = excluded.account, gateway_id = excluded.gateway_id, gateway_record = excluded.gateway_record)");
 }
 
-void SqlArchive::write_minutes(GatewayId uploader_id, const LedgerContents& contents) {
+void SqlArchive::write_minutes(std::optional<GatewayId> uploader_id, const LedgerContents& contents) {
   std::vector<SqlValues> minute_rows;
   std::vector<SqlValues> upload_rows;
   std::vector<SqlValues> account_rows;
@@ -227,7 +205,7 @@ void SqlArchive::write_minutes(GatewayId uploader_id, const LedgerContents& cont
     for (const auto& [minute, entry] : history.get_entries()) {
       minute_rows.push_back(encode_row(key.first, key.second, minute, entry.gateway, entry.client));
       if (std::exchange(day, floor_to_day(minute)) == floor_to_day(minute)) continue;
-      upload_rows.push_back(encode_row(uploader_id, floor_to_day(minute), key.first, key.second));
+      if (uploader_id) upload_rows.push_back(encode_row(*uploader_id, floor_to_day(minute), key.first, key.second));
       account_rows.push_back(encode_row(account, floor_to_day(minute), key.first, key.second));
     }
   }
@@ -382,22 +360,29 @@ MinuteRowBatch SqlArchive::read_minute_rows(const std::optional<MinuteRowKey>& l
   return batch;
 }
 
-DailyUploadCounts SqlArchive::count_daily_uploads(std::optional<GatewayId> uploader_id) {
-  DailyUploadCounts counts;
-  if (schema_ == ArchiveSchema::absent) return counts;
-  execute_sql(fmt::format("SELECT uploader_id, day_start_minute, COUNT(*) FROM ledger_uploads WHERE {} GROUP BY 1, 2",
-                          uploader_id ? "uploader_id = ?" : "TRUE"),
-              uploader_id ? encode_row(*uploader_id) : SqlValues{}, [&](const SqlRow& row) {
-                counts[{static_cast<GatewayId>(row.get_integer(0)), decode_minute(row, 1)}] = row.get_integer(2);
-              });
-  return counts;
+void SqlArchive::write_copied_entries(const std::vector<LedgerEntry>& entries) {
+  LedgerContents contents;
+  for (const LedgerEntry& entry : entries) contents[entry.get_key()].add_entry(entry);
+  connection_->begin_write_transaction();
+  write_connections(contents);
+  write_minutes(std::nullopt, contents);
+  execute_sql("COMMIT");
 }
 
-bool SqlArchive::has_upload_before(GatewayId uploader_id, Minute end) {
-  bool has_upload = false;
-  execute_sql("SELECT 1 FROM ledger_uploads WHERE uploader_id = ? AND day_start_minute < ? LIMIT 1",
-              encode_row(uploader_id, end), [&](const SqlRow&) { has_upload = true; });
-  return has_upload;
+void SqlArchive::copy_uploads(SqlArchive& source) {
+  std::vector<SqlValues> rows;
+  const auto write_rows = [&] {
+    connection_->begin_write_transaction();
+    insert_rows("ledger_uploads", std::exchange(rows, {}), "DO NOTHING");
+    execute_sql("COMMIT");
+  };
+  source.execute_sql(
+      "SELECT uploader_id, day_start_minute, session_id, connection_id FROM ledger_uploads ORDER BY 1, 2, 3, 4", {},
+      [&](const SqlRow& row) {
+        rows.push_back({row.get_integer(0), row.get_integer(1), row.get_integer(2), row.get_integer(3)});
+        if (rows.size() == kCopyBatchRowCount) write_rows();
+      });
+  write_rows();
 }
 
 HistoryMarkers SqlArchive::read_markers() {
@@ -418,16 +403,6 @@ void SqlArchive::write_markers(const HistoryMarkers& markers) {
               fmt::format("(marker_id) DO UPDATE SET minute = {}(existing.minute, excluded.minute)",
                           connection_->get_dialect().greatest));
   execute_sql("COMMIT");
-}
-
-std::optional<Minute> SqlArchive::exchange_marker(std::uint64_t marker_id, std::optional<Minute> minute) {
-  std::optional<Minute> previous_minute;
-  connection_->begin_write_transaction();
-  execute_sql("DELETE FROM ledger_markers WHERE marker_id = ? RETURNING minute", encode_row(marker_id),
-              [&](const SqlRow& row) { previous_minute = decode_minute(row, 0); });
-  if (minute) execute_sql("INSERT INTO ledger_markers VALUES (?, ?)", encode_row(marker_id, *minute));
-  execute_sql("COMMIT");
-  return previous_minute;
 }
 
 }  // namespace vuora

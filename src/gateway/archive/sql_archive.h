@@ -10,15 +10,6 @@ struct SegmentRange {
   SegmentId newest_id;
 };
 
-/// The watermark of an uploader's newest segment. Its encoding is a disk format.
-struct NewestUpload {
-  GatewayId uploader_id = 0;
-  SegmentId segment_id;
-  std::size_t size = 0;
-
-  bool operator==(const NewestUpload&) const = default;
-};
-
 /// The primary key of `ledger_minutes`.
 using MinuteRowKey = std::array<std::int64_t, 3>;
 
@@ -28,10 +19,8 @@ struct MinuteRowBatch {
   std::optional<MinuteRowKey> last_key;  // Unset if there were no rows.
 };
 
-/// The minute of each marker id. See archive_migration.h.
+/// The minute of each marker id. See archive_list.h.
 using HistoryMarkers = std::map<std::uint64_t, Minute>;
-/// The number of connections by uploader and by the start of the day.
-using DailyUploadCounts = std::map<std::pair<GatewayId, Minute>, std::int64_t>;
 
 /// The archive in SQLite or PostgreSQL. After an ArchiveError, the instance must be destroyed.
 class SqlArchive final : public Archive {
@@ -47,13 +36,9 @@ class SqlArchive final : public Archive {
   [[nodiscard]] bool is_restricted() const { return schema_ == ArchiveSchema::restricted; }
   /// Returns whether the tables existed before this connection.
   [[nodiscard]] bool had_schema() const { return had_schema_; }
-  /// Returns whether a release up to 0.2.0 created the tables.
-  [[nodiscard]] bool is_legacy_archive() { return had_schema_ && !has_origin_table(*connection_); }
-  /// Returns whether they also hold no connection.
-  [[nodiscard]] bool is_empty_legacy_archive();
   /// Returns the range of each uploader's watermarks.
   [[nodiscard]] std::map<GatewayId, SegmentRange> read_segment_ranges();
-  [[nodiscard]] std::vector<NewestUpload> read_newest_uploads();
+  [[nodiscard]] SqlConnection& get_connection() { return *connection_; }
   /// See SqlConnection::read_identity.
   [[nodiscard]] std::string read_identity() { return connection_->read_identity(); }
   [[nodiscard]] ProgressByGateway read_progress() { return read_upload_progress(*connection_, schema_); }
@@ -76,14 +61,13 @@ class SqlArchive final : public Archive {
 
   /// Returns a batch of the rows that follow `last_key`. An entry whose connection's row is damaged has no account.
   [[nodiscard]] MinuteRowBatch read_minute_rows(const std::optional<MinuteRowKey>& last_key);
-  [[nodiscard]] DailyUploadCounts count_daily_uploads(std::optional<GatewayId> uploader_id = {});
-  /// Returns whether `uploader_id` has written an entry of a day that starts before `end`.
-  [[nodiscard]] bool has_upload_before(GatewayId uploader_id, Minute end);
+  /// Writes entries of another archive, whose uploaders copy_uploads then adds.
+  void write_copied_entries(const std::vector<LedgerEntry>& entries);
+  void copy_uploads(SqlArchive& source);
+
   [[nodiscard]] HistoryMarkers read_markers();
   /// A marker keeps its later minute.
   void write_markers(const HistoryMarkers& markers);
-  /// Sets a marker to `minute`, or deletes it. Returns its previous minute.
-  std::optional<Minute> exchange_marker(std::uint64_t marker_id, std::optional<Minute> minute);
 
  private:
   void execute_sql(std::string_view sql, const SqlValues& parameters = {}, const SqlRowVisitor& visit_row = {});
@@ -97,7 +81,7 @@ class SqlArchive final : public Archive {
   void write_stop(GatewayId uploader_id, const UploadProgress& progress);
   void insert_expired_keys(std::span<const ConnectionKey> keys, Minute end);
   void write_connections(const LedgerContents& contents);
-  void write_minutes(GatewayId uploader_id, const LedgerContents& contents);
+  void write_minutes(std::optional<GatewayId> uploader_id, const LedgerContents& contents);
 
   std::unique_ptr<SqlConnection> connection_;
   ArchiveSchema schema_;

@@ -6,6 +6,14 @@
 
 namespace vuora {
 
+bool has_table(SqlConnection& connection, std::string_view name) {
+  bool is_found = false;
+  connection.execute_statement(std::string(connection.get_dialect().list_tables), {}, [&](const SqlRow& row) {
+    is_found = is_found || view_as_text(row.get_bytes(0)) == name;
+  });
+  return is_found;
+}
+
 bool is_postgres_uri(std::string_view location) {
   return location.starts_with("postgresql://") || location.starts_with("postgres://");
 }

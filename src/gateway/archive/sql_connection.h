@@ -62,6 +62,8 @@ class SqlConnection {
   }
 };
 
+[[nodiscard]] bool has_table(SqlConnection& connection, std::string_view name);
+
 class StallMonitor;
 
 struct SqlOptions {

@@ -3,17 +3,12 @@
 #include <algorithm>
 
 #include "gateway/archive/log_store.h"
-#include "platform/io/clock.h"
 
 namespace vuora {
 namespace {
 
 /// With every minute of 40 days, they stay within kMaxQueryEntryCount.
 constexpr std::size_t kWholeHistoryBatchSize = 32;
-constexpr std::size_t kTotalsBatchSize = 16'384;
-/// StoreRound::boundaries costs three peer calls for each session. Beyond this count, only irregular ones are read.
-constexpr std::size_t kMaxRegularSessionCount = 16;
-constexpr Duration kMaxRegularHandoverDelay = 5min;
 
 void sort_unique_keys(std::vector<ConnectionKey>& keys) {
   std::ranges::sort(keys);
@@ -29,15 +24,6 @@ void visit_key_batches(std::span<const ConnectionKey> keys, std::size_t batch_si
 
 void add_to_contents(LedgerContents& contents, const std::vector<LedgerEntry>& entries) {
   for (const LedgerEntry& entry : entries) contents[entry.get_key()].add_entry(entry);
-}
-
-/// Returns whether a failure ended the connection, so that its other entries can be of any time.
-bool is_irregular_history(const ConnectionHistory& history, WallTime now) {
-  const LedgerEntry latest = history.get_latest_entry(now);
-  const LedgerTotals totals = derive_totals(latest);
-  const auto last = history.get_entries().rbegin();
-  return latest.is_handover() || totals.incomplete_record_count > 0 || totals.incomplete_frame_record_count > 0 ||
-         (last->second.is_handover() && last->first - std::next(last)->first > kMaxRegularHandoverDelay);
 }
 
 class StoreRounds {
@@ -62,9 +48,7 @@ class StoreRounds {
     for (const LedgerEntry& entry : result_.entries) {
       if (filter_.may_match_entry(entry)) result_.keys.push_back(entry.get_key());
     }
-    const std::vector<ConnectionKey> keys =
-        run_round(filter_.needs_every_minute ? StoreRound::minutes : StoreRound::totals);
-    if (result_.needs_boundaries_round && !keys.empty()) run_boundaries_round(keys);
+    run_round(filter_.needs_every_minute ? StoreRound::minutes : StoreRound::totals);
     if (!filter_.needs_every_minute) {
       // The totals suffice for a connection that is within the time range in every store.
       std::vector<ConnectionKey> held_keys;
@@ -98,31 +82,11 @@ class StoreRounds {
     if (!stores_.empty()) std::ranges::move(read_archive(request).keys, std::back_inserter(result_.keys));
   }
 
-  /// Requests the keys that the previous round found, and returns them.
-  std::vector<ConnectionKey> run_round(StoreRound round) {
+  /// Requests the keys that the previous round found.
+  void run_round(StoreRound round) {
     std::vector<ConnectionKey> keys = std::exchange(result_.keys, {});
     sort_unique_keys(keys);
     if (!keys.empty()) read_stores({filter_, round, keys}, result_);
-    return keys;
-  }
-
-  void run_boundaries_round(std::span<const ConnectionKey> keys) {
-    LedgerContents other_contents;
-    add_to_contents(other_contents, result_.entries);
-    const WallTime now = get_wall_time();
-    StoreRequest request{filter_, StoreRound::boundaries, keys};
-    visit_key_batches(keys, kTotalsBatchSize, [&](std::span<const ConnectionKey> batch) {
-      LedgerContents contents;
-      for (const ConnectionKey& key : batch) contents.insert(other_contents.extract(key));
-      add_to_contents(contents, read_archive({filter_, StoreRound::totals, batch}).entries);
-      for (const auto& [key, history] : contents) {
-        if (is_irregular_history(history, now)) request.session_ids.insert(key.first);
-      }
-    });
-    for (const auto& [session_id, connection_id] : keys) {
-      if (request.session_ids.size() < kMaxRegularSessionCount) request.session_ids.insert(session_id);
-    }
-    result_.merge_reply(sources_.read_peers(request), request);
   }
 
   /// Returns the connections of which a store has omitted entries that another store's entries may make relevant.

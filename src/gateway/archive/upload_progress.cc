@@ -8,18 +8,17 @@
 namespace vuora {
 namespace {
 
-/// An open connection counts if its last entry is from `open_start` on.
-std::set<ConnectionKey> find_unfinished_connections(SqlConnection& connection, GatewayId gateway_id,
-                                                    MinuteRange minutes, Minute open_start) {
+/// Returns the connections from `start` on that are open, or known only from other gateways.
+std::set<ConnectionKey> find_unfinished_connections(SqlConnection& connection, GatewayId gateway_id, Minute start) {
   std::set<ConnectionKey> open_keys;
   std::set<ConnectionKey> handover_keys;
   connection.execute_statement(
       R"(SELECT last_minute, gateway_record, client_record, account FROM ledger_connections
-         WHERE gateway_id = ? AND last_minute >= ? AND first_minute < ?)",
-      encode_row(gateway_id, open_start, minutes.end), [&](const SqlRow& row) {
+         WHERE gateway_id = ? AND last_minute >= ?)",
+      encode_row(gateway_id, start), [&](const SqlRow& row) {
         const LedgerEntry entry = decode_entry(row, view_as_text(row.get_bytes(3)));
         if (entry.gateway && entry.gateway->origin == RecordOrigin::live) open_keys.insert(entry.get_key());
-        if (entry.is_handover() && entry.get_minute() >= minutes.start) handover_keys.insert(entry.get_key());
+        if (entry.is_handover() && entry.get_minute() >= start) handover_keys.insert(entry.get_key());
       });
   if (!handover_keys.empty()) {
     connection.execute_statement(
@@ -43,8 +42,7 @@ ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema 
         .end_minute = added_size < 0 ? Minute{} : decode_minute(row, 1),
         .is_stopped = row.get_integer(2) != 0 && added_size == 0,
         .run_number = static_cast<std::uint64_t>(row.get_integer(3)),
-        .unfinished_digest = static_cast<std::uint64_t>(row.get_integer(4)),
-        .has_upload_after_stop = row.get_integer(2) != 0 && added_size > 0};
+        .unfinished_digest = static_cast<std::uint64_t>(row.get_integer(4))};
   };
   connection.execute_statement(
       fmt::format(R"(SELECT uploader_id, end_minute, is_stopped, run_number, COALESCE(unfinished_digest, 0),
@@ -57,13 +55,9 @@ ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema 
   return progress;
 }
 
-bool has_unfinished_connection(SqlConnection& connection, GatewayId gateway_id, MinuteRange minutes) {
-  return !find_unfinished_connections(connection, gateway_id, minutes, Minute::min()).empty();
-}
-
 std::uint64_t compute_unfinished_digest(SqlConnection& connection, GatewayId gateway_id, Minute start) {
   std::uint64_t digest = 0;
-  for (const auto& [session_id, connection_id] : find_unfinished_connections(connection, gateway_id, {start}, start)) {
+  for (const auto& [session_id, connection_id] : find_unfinished_connections(connection, gateway_id, start)) {
     const std::string text = fmt::format("{} {}", session_id, connection_id);
     digest = XXH64(text.data(), text.size(), digest);
   }

@@ -15,19 +15,14 @@ struct UploadProgress {
   std::uint64_t run_number = 0;
   /// Of the connections from `end_minute` on that were unfinished at the stop, because an earlier run lost its records.
   std::uint64_t unfinished_digest = 0;  // In `ledger_stops`.
-  bool has_upload_after_stop = false;   // Only read_upload_progress sets it.
 };
 
 using ProgressByGateway = std::map<GatewayId, UploadProgress>;
 
-/// Clears `is_stopped` if the gateway has uploaded since, as it does after a rollback to release 0.2.0, and
-/// `end_minute` if the archive has lost one of its uploads.
+/// Clears `is_stopped` if the gateway has uploaded since, and `end_minute` if the archive has lost one of its uploads.
 [[nodiscard]] ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema schema,
                                                      std::optional<GatewayId> gateway_id = {});
 
-/// Returns whether a connection of `gateway_id` is open and may have continued into `minutes`, or is within `minutes`
-/// and known only from other gateways.
-[[nodiscard]] bool has_unfinished_connection(SqlConnection& connection, GatewayId gateway_id, MinuteRange minutes);
 /// Returns UploadProgress::unfinished_digest as of now. It is 0 if there is no such connection.
 [[nodiscard]] std::uint64_t compute_unfinished_digest(SqlConnection& connection, GatewayId gateway_id, Minute start);
 

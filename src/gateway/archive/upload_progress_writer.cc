@@ -18,8 +18,7 @@ Duration draw_progress_delay(Duration mean) { return (mean / 2) + generate_rando
 
 }  // namespace
 
-Duration UploadProgressWriter::write_progress(Minute current_minute, const LedgerHealth& health, bool has_pending_copy,
-                                              bool is_stopping) {
+Duration UploadProgressWriter::write_progress(Minute current_minute, const LedgerHealth& health, bool is_stopping) {
   const bool is_upload_pending =
       has_written_ && (!health.archive.current_error.empty() || health.archive_backlog_bytes > 0);
   if (is_upload_pending && !is_stopping) return draw_progress_delay(kProgressRetryInterval);
@@ -34,8 +33,8 @@ Duration UploadProgressWriter::write_progress(Minute current_minute, const Ledge
             "while this gateway is stopped");
       }
     } else {
-      const bool is_complete = !has_pending_copy && health.unsaved_entry_count == 0 &&
-                               health.archive.current_error.empty() && is_log_archived(*archive);
+      const bool is_complete =
+          health.unsaved_entry_count == 0 && health.archive.current_error.empty() && is_log_archived(*archive);
       archive->write_progress(gateway_id_, is_complete ? UploadProgress{current_minute, is_stopping, run_number_}
                                                        : UploadProgress{.run_number = run_number_});
     }

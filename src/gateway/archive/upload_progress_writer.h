@@ -19,8 +19,8 @@ class UploadProgressWriter {
         connect_archive_(std::move(connect_archive)) {}
 
   /// The gateway queues no more entries before `current_minute`, or none at all if it `is_stopping`. `health` was read
-  /// after that became true. `has_pending_copy` is that of ArchiveMigration. Returns the delay until the next call.
-  Duration write_progress(Minute current_minute, const LedgerHealth& health, bool has_pending_copy, bool is_stopping);
+  /// after that became true. Returns the delay until the next call.
+  Duration write_progress(Minute current_minute, const LedgerHealth& health, bool is_stopping);
   /// Returns the identity that the archive had at the last write, or an empty string. Thread-safe.
   [[nodiscard]] std::string get_archive_identity() const;
 

@@ -59,9 +59,15 @@ std::string read_authorization(const std::filesystem::path& token_file) {
   return "Bearer " + token;
 }
 
-/// Returns the key of the request's route, and the value of {id}.
-std::pair<std::string, std::string> split_route(const httplib::Request& request) {
+/// Returns the key of the request's route, and the value of {id} or {name}.
+std::pair<std::string, std::string> split_route(const httplib::Request& request, const HttpRoutes& routes) {
   std::string key = (request.method == "HEAD" ? "GET" : request.method) + " " + request.path;
+  for (const auto& [route_key, route] : routes) {
+    const std::size_t offset = route_key.find("{name}");
+    if (offset != std::string::npos && key.starts_with(std::string_view(route_key).substr(0, offset)))
+      return {route_key, key.substr(offset)};
+  }
+  if (key.find('{') != std::string::npos) return {};
   for (std::size_t start = key.find('/') + 1; start != 0; start = key.find('/', start) + 1) {
     if (std::isdigit(static_cast<unsigned char>(key[start])) == 0) continue;
     const std::string parameter = key.substr(start, key.find('/', start) - start);
@@ -143,7 +149,7 @@ class HttpServer::Listener {
               : "the request is malformed, incomplete or too long";
       write_response(response, [&] { return create_error_response(response.status, message.c_str()); });
     });
-    server_->Get(".*", handle_request).Post(".*", handle_request);
+    server_->Get(".*", handle_request).Post(".*", handle_request).Put(".*", handle_request);
   }
 
   void bind_socket(const std::string& address) {
@@ -158,8 +164,8 @@ class HttpServer::Listener {
   }
 
   void check_headers(const httplib::Request& request) const {
-    const auto route = routes_.find(split_route(request).first);
-    if (route == routes_.end() || request.path.find('{') != std::string::npos) {
+    const auto route = routes_.find(split_route(request, routes_).first);
+    if (route == routes_.end()) {
       throw HttpError(kHttpNotFound, "no route matches this method and path");
     }
     if (!route->second.is_public) authorize_request(request);
@@ -183,7 +189,7 @@ class HttpServer::Listener {
   }
 
   [[nodiscard]] HttpResponse dispatch_request(const httplib::Request& request) const {
-    const auto [key, path_parameter] = split_route(request);
+    const auto [key, path_parameter] = split_route(request, routes_);
     // `request.params` also holds a body with curl's default Content-Type.
     httplib::Params query;
     if (const std::size_t offset = request.target.find('?'); offset != std::string::npos) {

@@ -22,7 +22,7 @@ struct HttpServerConfig {
 void validate_server_files(const HttpServerConfig& config);
 
 struct HttpRequest {
-  std::string path_parameter;  // The path segment that matched {id}.
+  std::string path_parameter;  // What matched {id} or {name}.
   std::map<std::string, std::string> query;
   std::string body;
 };
@@ -35,7 +35,8 @@ struct HttpRoute {
   bool is_urgent = false;
 };
 
-/// By method and path, such as "POST /v1/sessions/{id}/end". {id} matches a segment that starts with a digit.
+/// By method and path, such as "POST /v1/sessions/{id}/end". {id} matches a segment that starts with a digit, and
+/// {name} the rest of the path.
 using HttpRoutes = std::map<std::string, HttpRoute>;
 
 /// Serves routes on threads of its own. Without a token, it serves only the public routes.

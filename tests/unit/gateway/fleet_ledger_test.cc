@@ -30,13 +30,10 @@ class StoredFleet {
   struct Host {
     LedgerSources sources;
     bool is_reachable = true;
-    bool is_legacy = false;
     std::string reply_error;
-    std::function<PeerReply(const LedgerRequest&)> answer_request;  // Optional. Replaces its stores.
   };
 
   static constexpr GatewayId kHostCount = 3;
-  std::size_t legacy_entry_limit = kMaxReplyEntryCount;
 
   /// Hosts with the same index share an archive.
   explicit StoredFleet(const std::array<std::uint64_t, kHostCount>& archive_indexes) {
@@ -70,15 +67,13 @@ class StoredFleet {
       if (id != local_id) peers.push_back({.addresses = {.gateway_id = id}});
     }
     LedgerSources sources = hosts_[local_id].sources;
-    sources.read_peers = create_peer_reader(sources, peers, [&](const FleetMember& peer, LedgerRequest request) {
+    sources.read_peers = create_peer_reader(sources, peers, [&](const FleetMember& peer, const LedgerRequest& request) {
       const Host& host = hosts_[peer.addresses.gateway_id];
       if (!host.is_reachable) throw std::runtime_error("unreachable");
       if (!host.reply_error.empty()) throw PeerReplyError(host.reply_error);
-      if (host.answer_request) return host.answer_request(request);
-      if (host.is_legacy) request.round.reset();
       try {
-        return transfer_message(answer_ledger_request(host.sources, "", transfer_message(request),
-                                                      host.is_legacy ? legacy_entry_limit : max_reply_entry_count));
+        return transfer_message(
+            answer_ledger_request(host.sources, "", transfer_message(request), max_reply_entry_count));
       } catch (const EntryLimitError& error) {
         throw PeerReplyError(error.what());
       }
@@ -153,7 +148,6 @@ TEST(FleetLedgerTest, AnyRangeFromAnyGatewayIsTheSumOfTheMergedMinutes) {
     const bool is_large = seed % 2 == 0;
     for (GatewayId id = 0; id < StoredFleet::kHostCount; ++id) {
       if (is_large || random() % 3 == 0) fleet.get_host(id).sources.small_log_size = 0;
-      fleet.get_host(id).is_legacy = random() % 8 == 0;
     }
     const LedgerContents model = write_random_entries(fleet, random);
     for (GatewayId query_index = 0; query_index < 30; ++query_index) {
@@ -255,71 +249,11 @@ std::vector<LedgerEntry> make_steady_entries(int minute_count, const ConnectionI
 }
 
 TEST(FleetLedgerTest, EntriesAfterTheRangeDoNotCountTowardTheLimit) {
-  for (const bool is_legacy : {false, true}) {
-    StoredFleet fleet({0, 1, 2});
-    fleet.get_host(1).is_legacy = is_legacy;
-    fleet.write_log(1, make_steady_entries(500), true);
-    fleet.legacy_entry_limit = 20;
-    EXPECT_EQ(fleet.run_query(0, {.minutes = {kFirstMinute, kFirstMinute + 1min}}, {}, 5)[{}].sent, make_traffic(1));
-    EXPECT_EQ(fleet.run_query(0, {.minutes = {kFirstMinute + 100min, kFirstMinute + 300min}}, {}, 10)[{}].sent,
-              make_traffic(200));
-  }
-}
-
-/// Selects archived entries as SqlArchive::visit_histories of release 0.2.0 does, and refuses more than 5.
-PeerReply answer_as_release_0_2(const LedgerContents& contents, const LedgerRequest& request) {
-  const MinuteRange range{Minute{std::chrono::minutes{request.start_minute}},
-                          Minute{std::chrono::minutes{request.end_minute}}};
-  PeerReply reply;
-  for (const auto& [key, history] : contents) {
-    const auto& entries = history.get_entries();
-    if (request.session_id.value_or(key.first) != key.first || entries.rbegin()->first < range.start ||
-        entries.begin()->first >= range.end)
-      continue;
-    for (auto position = entries.begin(); std::next(position) != entries.end(); ++position) {
-      const auto is_within = [&](Minute first, Minute last) {
-        return std::next(position)->first >= first && position->first <= last;
-      };
-      if (request.needs_every_minute
-              ? is_within(range.start, range.end)
-              : !history.is_within(range) && (is_within(range.start, range.start) || is_within(range.end, range.end)))
-        reply.ledger_entries.push_back(position->second);
-    }
-    reply.ledger_entries.push_back(entries.rbegin()->second);
-  }
-  if (reply.ledger_entries.size() > 5) throw PeerReplyError("more than 5 of its entries match; add a filter");
-  return reply;
-}
-
-TEST(FleetLedgerTest, RangeThatALegacyPeerRefusesIsReadInParts) {
   StoredFleet fleet({0, 1, 2});
-  LedgerContents contents;
-  for (const LedgerEntry& entry : make_steady_entries(20)) contents[entry.get_key()].add_entry(entry);
-  fleet.get_host(1).answer_request = std::bind_front(answer_as_release_0_2, std::cref(contents));
+  fleet.write_log(1, make_steady_entries(500), true);
   EXPECT_EQ(fleet.run_query(0, {.minutes = {kFirstMinute, kFirstMinute + 1min}}, {}, 5)[{}].sent, make_traffic(1));
-
-  for (SessionId id = 100; id < 120; ++id) {
-    const LedgerEntry entry =
-        make_entry(make_closed_record(1, {.session_id = id}), RecordOrigin::final, kFirstMinute + (id * 1min));
-    contents[entry.get_key()].add_entry(entry);
-  }
-  for (const MinuteRange minutes : {MinuteRange{}, MinuteRange{kFirstMinute + 3min, kFirstMinute + 110min}}) {
-    EXPECT_TRUE(fleet.run_query(0, {.minutes = minutes}) == sum_model_minutes(contents, {.minutes = minutes}, false));
-    EXPECT_TRUE(fleet.run_query(0, {.minutes = minutes}, {GroupColumn::minute}) ==
-                sum_model_minutes(contents, {.minutes = minutes}, true));
-  }
-}
-
-// Release 0.2.0 has no filter that divides the connections of one minute.
-TEST(FleetLedgerTest, KnownBugMinuteWithTooManyEntriesOnALegacyPeerIsRefused) {
-  StoredFleet fleet({0, 1, 2});
-  LedgerContents contents;
-  for (SessionId id = 0; id < 6; ++id) {
-    const LedgerEntry entry = make_entry(make_closed_record(1, {.session_id = id}), RecordOrigin::final);
-    contents[entry.get_key()].add_entry(entry);
-  }
-  fleet.get_host(1).answer_request = std::bind_front(answer_as_release_0_2, std::cref(contents));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(std::ignore = fleet.query_sent(0)), "throws");
+  EXPECT_EQ(fleet.run_query(0, {.minutes = {kFirstMinute + 100min, kFirstMinute + 300min}}, {}, 10)[{}].sent,
+            make_traffic(200));
 }
 
 // Each store has long runs of entries, of which it omits those that only the other stores' entries make relevant.
@@ -359,9 +293,8 @@ TEST(FleetLedgerTest, OmittedEntriesChangeNoRange) {
   }
 }
 
-TEST(FleetLedgerTest, LegacyPeerSuppliesTheBaselineOfALateHandoverAmongManySessions) {
+TEST(FleetLedgerTest, PeerSuppliesTheBaselineOfALateHandoverAmongManySessions) {
   StoredFleet fleet({0, 1, 2});
-  fleet.get_host(1).is_legacy = true;
   const GatewayRecord record = make_closed_record(10, {.session_id = 100, .gateway_id = 1});
   fleet.write_log(1, {make_entry(record, RecordOrigin::final)}, true);
   std::vector entries{make_entry(record, RecordOrigin::handover, kFirstMinute + 48h)};
@@ -371,19 +304,6 @@ TEST(FleetLedgerTest, LegacyPeerSuppliesTheBaselineOfALateHandoverAmongManySessi
   fleet.write_log(0, entries, true);
   for (const GatewayId id : {0, 2})
     EXPECT_EQ(fleet.query_sent(id, {.minutes = {kFirstMinute + 24h}}), make_traffic(50));
-}
-
-TEST(FleetLedgerTest, LegacyPeerOfALargeSharedArchiveSuppliesItsLog) {
-  StoredFleet fleet({0, 0, 0});
-  fleet.get_host(1).is_legacy = true;
-  fleet.legacy_entry_limit = 20;
-  std::vector<LedgerEntry> entries;
-  for (SessionId id = 100; id < 150; ++id)
-    entries.push_back(make_entry(make_closed_record(1, {.session_id = id}), RecordOrigin::final));
-  fleet.write_log(1, entries, true);
-  fleet.write_log(1, make_steady_entries(9));
-  EXPECT_EQ(fleet.query_sent(0), make_traffic(59));
-  EXPECT_EQ(fleet.query_sent(0, {.minutes = {kFirstMinute, kFirstMinute + 5min}}), make_traffic(55));
 }
 
 TEST(FleetLedgerTest, WipedArchiveDoesNotBookALateHandoverOfAnExpiredConnection) {
@@ -428,21 +348,12 @@ TEST(FleetLedgerTest, KnownBugRunThatReachedNeitherTheArchiveNorAPeerIsOmitted) 
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = fleet.query_sent(0), StorageError), "throws nothing");
 }
 
-// Release 0.2.0 neither clears the stop nor announces its run.
-TEST(FleetLedgerTest, UploadAfterARollbackInvalidatesTheStop) {
+TEST(FleetLedgerTest, UploadAfterAStopInvalidatesIt) {
   StoredFleet fleet({0, 0, 0});
   fleet.get_host(1).is_reachable = false;
   fleet.connect_writer(1).write_progress(1, UploadProgress{kFirstMinute, true});
   fleet.write_log(1, {make_entry(make_closed_record(10), RecordOrigin::final)}, true);
   EXPECT_THROW(std::ignore = fleet.query_sent(0), StorageError);
-  EXPECT_NO_THROW(std::ignore = fleet.query_sent(0, {.minutes = {.end = kFirstMinute}}));
-}
-
-TEST(FleetLedgerTest, OpenConnectionOfAnUnreachableLegacyPeerIsAGapInLaterRanges) {
-  StoredFleet fleet({0, 0, 0});
-  fleet.get_host(1).is_reachable = false;
-  fleet.write_log(1, make_steady_entries(1), true);
-  EXPECT_THROW(std::ignore = fleet.query_sent(0, {.minutes = {kFirstMinute + 1min}}), StorageError);
   EXPECT_NO_THROW(std::ignore = fleet.query_sent(0, {.minutes = {.end = kFirstMinute}}));
 }
 
@@ -510,11 +421,10 @@ TEST(FleetLedgerTest, UnreachableGatewayIsAGapUnlessTheArchiveCoversIt) {
                 ThrowsMessage<StorageError>(HasSubstr("gateway 1 (unreachable)")));
   };
   expect_gap({});
-  // Release 0.2.0 records no progress.
   fleet.write_log(1, {make_entry(make_gateway_record(1), RecordOrigin::live)}, true);
   expect_gap({});
   fleet.write_log(1, {make_entry(make_closed_record(10), RecordOrigin::final)}, true);
-  EXPECT_EQ(fleet.query_sent(0), make_traffic(10));
+  expect_gap({});
 
   fleet.connect_writer(1).write_progress(1, UploadProgress{kFirstMinute + 1min, true});
   EXPECT_EQ(fleet.query_sent(0), make_traffic(10));
@@ -534,7 +444,7 @@ TEST(FleetLedgerTest, RequestsForMinutesStartSmallAndCoverEveryKey) {
   std::vector<std::size_t> key_counts;
   const StoreReader read_peers = create_peer_reader(fleet.get_host(0).sources, {FleetMember{}},
                                                     [&](const FleetMember&, const LedgerRequest& request) {
-                                                      key_counts.push_back(request.round.value().keys.size());
+                                                      key_counts.push_back(request.keys.size());
                                                       return PeerReply{.ledger_round = LedgerRoundReply{}};
                                                     });
   const std::vector<ConnectionKey> keys(2'000);

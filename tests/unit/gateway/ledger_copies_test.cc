@@ -37,7 +37,7 @@ class LedgerCopiesTest : public testing::Test {
 
   LedgerCopiesTest() {
     write_key_file(directory_.get_path() / "cluster.key", std::vector{generate_cluster_key(1)});
-    policy_.emplace(directory_.get_path() / "cluster.key", directory_.get_path() / "policy");
+    policy_.emplace(directory_.get_path() / "cluster.key");
     std::vector<FleetMember> members;
     for (GatewayId id = 0; id < peers_.size(); ++id) {
       const PeerServer& server =
@@ -113,7 +113,7 @@ TEST_P(MirrorKeyTest, ConnectionEndsWithItsKey) {
   const bool is_sender_reloaded = std::get<0>(GetParam());
   const int update_count = std::get<1>(GetParam());
   const FleetMember mirror = fleet_.sample_peers().front();
-  PolicyStore sender_policy(directory_.get_path() / "cluster.key", directory_.get_path() / "sender");
+  PolicyStore sender_policy(directory_.get_path() / "cluster.key");
   write_key_file(directory_.get_path() / "other.key", std::vector{generate_cluster_key(1)});
   PeerConnection send_update;
   ASSERT_TRUE(wait_until([&] {

@@ -30,7 +30,7 @@ struct GossipNode {
 TEST(LoadGossipTest, SpreadsZonesAndLoadsAlsoAfterMostGatewaysHaveStopped) {
   const TemporaryDirectory directory;
   write_key_file(directory.get_path() / "cluster.key", std::vector{generate_cluster_key(1)});
-  const PolicyStore policy(directory.get_path() / "cluster.key", directory.get_path() / "policy");
+  const PolicyStore policy(directory.get_path() / "cluster.key");
   std::deque<GossipNode> nodes;
   std::vector<FleetMember> members;
   for (GatewayId id = 0; id < 12; ++id)

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/protocol/account_settings.h"
 #include "core/protocol/token.h"
 
 namespace vuora {
@@ -30,6 +31,11 @@ class AccessPolicy {
   /// Returns the keys by which endpoints recognize the fleet, the newest first. Only state files need them.
   [[nodiscard]] virtual std::vector<ClusterKey> list_keys() const { return {}; }
   [[nodiscard]] virtual AccessDecision check_claims(const TokenClaims& claims) const = 0;
+
+  /// Returns nothing unless the operator has configured the account.
+  [[nodiscard]] virtual std::optional<AccountSettings> find_account(std::string_view /*name*/) const {
+    return std::nullopt;
+  }
 };
 
 }  // namespace vuora

@@ -16,7 +16,7 @@ class PeerChannelTest : public testing::Test {
 
   PeerChannelTest() {
     write_key_file(directory.get_path() / "cluster.key", keys);
-    policy.emplace(directory.get_path() / "cluster.key", directory.get_path() / "policy");
+    policy.emplace(directory.get_path() / "cluster.key");
   }
 
   static FleetMember create_member(GatewayId gateway_id, const SocketAddress& address) {
@@ -42,12 +42,11 @@ TEST_F(PeerChannelTest, RefusesACallForAnotherGateway) {
     ++call_count;
     return PeerReply{};
   });
-  for (const PeerRequest& request :
-       std::vector<PeerRequest>{PolicyPush{}, PolicyPull{}, GatewayRequest{}, LedgerRequest{}}) {
+  for (const PeerRequest& request : std::vector<PeerRequest>{PolicyCall{}, GatewayRequest{}, LedgerRequest{}}) {
     expect_wrong_callee(server.get_address(), request);
   }
   EXPECT_EQ(call_count, 0);
-  EXPECT_EQ(call_peer(create_member(kServerId, server.get_address()), keys, PolicyPush{}).gateway_id, kServerId);
+  EXPECT_EQ(call_peer(create_member(kServerId, server.get_address()), keys, PolicyCall{}).gateway_id, kServerId);
 }
 
 TEST_F(PeerChannelTest, ReusesOneConnectionForSuccessiveCalls) {
@@ -83,25 +82,25 @@ TEST_F(PeerChannelTest, TriesEveryFileKey) {
   const PeerServer server("127.0.0.1:0", kServerId, *policy, [](const PeerRequest&) { return PeerReply{}; });
   const FleetMember peer = create_member(kServerId, server.get_address());
   std::vector<ClusterKey> caller_keys{generate_cluster_key(2), generate_cluster_key(1)};
-  EXPECT_THROW(call_peer(peer, caller_keys, PolicyPush{}), std::runtime_error);
+  EXPECT_THROW(call_peer(peer, caller_keys, PolicyCall{}), std::runtime_error);
   caller_keys.push_back(keys.front());
-  EXPECT_NO_THROW(call_peer(peer, caller_keys, PolicyPush{}));
+  EXPECT_NO_THROW(call_peer(peer, caller_keys, PolicyCall{}));
 }
 
 TEST_F(PeerChannelTest, AnswersWhileAnotherCallIsBlocked) {
   std::atomic<bool> has_push_arrived = false;
   std::atomic<bool> has_pull_ended = false;
   const PeerServer server("127.0.0.1:0", kServerId, *policy, [&](const PeerRequest& request) {
-    if (std::holds_alternative<PolicyPush>(request)) {
+    if (std::holds_alternative<PolicyCall>(request)) {
       has_push_arrived = true;
       EXPECT_TRUE(wait_until([&] { return has_pull_ended.load(); }));
     }
     return PeerReply{};
   });
   const FleetMember peer = create_member(kServerId, server.get_address());
-  const auto push = std::async(std::launch::async, [&] { call_peer(peer, keys, PolicyPush{}); });
+  const auto push = std::async(std::launch::async, [&] { call_peer(peer, keys, PolicyCall{}); });
   ASSERT_TRUE(wait_until([&] { return has_push_arrived.load(); }));
-  EXPECT_NO_THROW(call_peer(peer, keys, PolicyPull{}));
+  EXPECT_NO_THROW(call_peer(peer, keys, GatewayRequest{}));
   has_pull_ended = true;
 }
 

@@ -6,12 +6,11 @@
 #include "core/ledger/archive.h"
 #include "core/ledger/test_records.h"
 #include "core/protocol/codec.h"
-#include "gateway/archive/archive_migration.h"
+#include "gateway/archive/archive_list.h"
 #include "gateway/archive/archive_schema.h"
 #include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/ledger_query.h"
 #include "gateway/archive/ledger_service.h"
-#include "gateway/archive/value_file.h"
 #include "support/temporary_directory.h"
 
 namespace vuora {
@@ -42,9 +41,12 @@ static_assert(kRecordFormatVersion == 3, "record the new format in tests/fixture
 
 TEST(StoredFormatTest, ListsOfArchivesAndRunsOpenWhole) {
   const std::filesystem::path directory = "tests/fixtures/fleet-0.3.0/gateway-0";
-  const ArchiveList list = read_value_file<ArchiveList>(directory / "used_archives.v1").value();
-  const std::string location = std::filesystem::path(list.data_directory).replace_filename("archive.sqlite");
-  EXPECT_EQ(list, (ArchiveList{list.data_directory, list.marker_id, {{.location = location}}}));
+  const UsedArchives list = read_used_archives(directory, 0);
+  ASSERT_EQ(list.archives.size(), 1);
+  EXPECT_TRUE(list.archives.front().location.ends_with("/archive.sqlite"));
+  EXPECT_TRUE(SqlArchive(directory.parent_path() / "archive.sqlite", {})
+                  .read_markers()
+                  .contains(list.archives.front().marker_id));
   EXPECT_EQ(read_gateway_runs(directory).size(), 2);
 }
 

@@ -1,0 +1,146 @@
+#include <gmock/gmock.h>
+
+#include "core/policy/simulated_policy_fleet.h"
+
+namespace vuora {
+namespace {
+
+class PolicyTestFleet : public SimulatedPolicyFleet {
+ public:
+  explicit PolicyTestFleet(std::size_t host_count, bool starts = true) : SimulatedPolicyFleet(host_count, 1) {
+    if (!starts) return;
+    for (GatewayId id = 0; id < host_count; ++id) start_process(id);
+    run_for(5s);
+  }
+
+  ChangeResult commit_change(GatewayId id, PolicyChange change) {
+    std::optional<ChangeResult> result;
+    hosts[id].get_node().submit_change(std::move(change), [&](ChangeResult value) { result = value; });
+    while (!result) run_for(1ms);
+    return *result;
+  }
+
+  ChangeResult revoke_session(GatewayId id, SessionId session_id) {
+    const std::int64_t time_ns = get_wall_time(id).time_since_epoch().count();
+    return commit_change(id, PolicyEntry{PolicyKind::session_revocation, session_id, time_ns});
+  }
+
+  std::optional<std::set<GatewayId>> force_term(GatewayId id, std::optional<GatewayId> retired_id = std::nullopt) {
+    std::optional<std::set<GatewayId>> omitted_ids;
+    hosts[id].get_node().force_term(retired_id, [&](const auto& ids) { omitted_ids = ids; });
+    run_for(16s);
+    return omitted_ids;
+  }
+
+  [[nodiscard]] bool has_revocation(GatewayId id, SessionId session_id) const {
+    return hosts[id].get_table().find_entry(PolicyKind::session_revocation, session_id).has_value();
+  }
+
+  [[nodiscard]] std::size_t count_serving_hosts() const {
+    std::size_t count = 0;
+    for (GatewayId id = 0; id < hosts.size(); ++id) count += is_serving(id) ? 1 : 0;
+    return count;
+  }
+};
+
+using PolicyCostTest = testing::TestWithParam<std::size_t>;
+
+TEST_P(PolicyCostTest, IsBoundedAtRestAndServesThroughAnOutageOfTheDatabaseAndTheReaders) {
+  PolicyTestFleet fleet(GetParam());
+  fleet.run_for(10s);
+  for (SimulatedHost& host : fleet.hosts) host.peer_call_count = host.database_call_count = 0;
+  fleet.run_for(10s);
+  ASSERT_EQ(fleet.count_serving_hosts(), GetParam());
+  const std::size_t max_count = std::ranges::max(fleet.hosts, {}, &SimulatedHost::peer_call_count).peer_call_count;
+  RecordProperty("max_peer_calls_per_second", std::to_string(max_count / 10));
+  EXPECT_LT(max_count, 10 * 100);
+  EXPECT_EQ(std::ranges::count_if(fleet.hosts, &SimulatedHost::database_call_count), PolicyPoller::kReaderCount);
+
+  fleet.is_database_running = false;
+  for (GatewayId id = 0; id < PolicyPoller::kReaderCount; ++id) fleet.kill_process(id);
+  for (int step = 0; step < 100; ++step) {
+    fleet.run_for(100ms);
+    ASSERT_EQ(fleet.count_serving_hosts(), GetParam() - PolicyPoller::kReaderCount) << step;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FleetSizes, PolicyCostTest, testing::Values(40, 200));
+// It takes about a minute.
+INSTANTIATE_TEST_SUITE_P(DISABLED_FullSize, PolicyCostTest, testing::Values(1'000));
+
+TEST(PolicyNodeTest, NewFleetWaitsForEveryGatewayAndItsLegacyEntries) {
+  PolicyTestFleet fleet(3, false);
+  fleet.check_host = [&](GatewayId id) {
+    EXPECT_TRUE(!fleet.is_serving(id) || (fleet.has_revocation(id, 1) && fleet.has_revocation(id, 2)));
+  };
+  for (const GatewayId id : {0, 1, 2}) {
+    EXPECT_EQ(fleet.count_serving_hosts(), 0);
+    fleet.start_process(id);
+    if (id > 0) fleet.hosts[id].get_node().import_entries({{PolicyKind::session_revocation, id, 5}}, true);
+    fleet.run_for(5s);
+  }
+  EXPECT_EQ(fleet.count_serving_hosts(), 3);
+}
+
+TEST(PolicyNodeTest, RetirementLowersTheMajority) {
+  PolicyTestFleet fleet(3);
+  fleet.kill_process(2);
+  ASSERT_EQ(fleet.commit_change(1, MemberRetirement{2}), ChangeResult::confirmed);
+  fleet.kill_process(0);
+  EXPECT_EQ(fleet.revoke_session(1, 7), ChangeResult::majority_unavailable);
+  EXPECT_TRUE(fleet.has_revocation(1, 7));
+  EXPECT_EQ(fleet.commit_change(1, MemberRetirement{0}), ChangeResult::majority_unavailable);
+  EXPECT_EQ(fleet.force_term(1, 0), std::set<GatewayId>{0});
+  EXPECT_EQ(fleet.revoke_session(1, 8), ChangeResult::confirmed);
+}
+
+TEST(PolicyNodeTest, ChangesThatAForcedTermLacksReturnWithTheirGateways) {
+  PolicyTestFleet fleet(3);
+  const SimulatedDatabase backup = fleet.database;
+  fleet.kill_process(0);
+  ASSERT_EQ(fleet.revoke_session(1, 7), ChangeResult::confirmed);
+  ASSERT_EQ(fleet.commit_change(1, AccountSettings{"acme", 3}), ChangeResult::confirmed);
+  for (const GatewayId id : {1, 2}) fleet.kill_process(id);
+  fleet.restore_database(backup);
+  fleet.start_process(0);
+  fleet.run_for(10s);
+  ASSERT_FALSE(fleet.is_serving(0));
+  EXPECT_EQ(fleet.hosts[0].get_node().list_awaited_ids(), (std::set<GatewayId>{1, 2}));
+
+  EXPECT_EQ(fleet.force_term(0), (std::set<GatewayId>{1, 2}));
+  EXPECT_EQ(fleet.revoke_session(0, 8), ChangeResult::confirmed);
+  for (const GatewayId id : {1, 2}) fleet.start_process(id);
+  fleet.run_for(5s);
+  for (const GatewayId id : {0, 1, 2}) {
+    EXPECT_TRUE(fleet.is_serving(id) && fleet.has_revocation(id, 7) && fleet.has_revocation(id, 8)) << id;
+    EXPECT_EQ(fleet.hosts[id].get_table().find_account("acme"), (AccountSettings{"acme", 3}));
+    EXPECT_THAT(fleet.hosts[id].get_table().get_settings().members, testing::SizeIs(3));
+  }
+}
+
+TEST(PolicyNodeTest, RepairsADatabaseThatWasRestoredWithItsMemory) {
+  PolicyTestFleet fleet(3);
+  const SimulatedDatabase backup = fleet.database;
+  ASSERT_EQ(fleet.revoke_session(1, 7), ChangeResult::confirmed);
+  fleet.database = backup;
+  fleet.run_for(2s);
+  EXPECT_TRUE(fleet.database.state.is_claimed());
+  EXPECT_EQ(fleet.database.state.head, fleet.hosts[1].get_node().get_replica().get_position());
+  EXPECT_TRUE(fleet.has_revocation(1, 7));
+}
+
+TEST(PolicyNodeTest, LogsClockFollowsRealTimeAcrossRestartsWhateverTheWallClock) {
+  PolicyTestFleet fleet(2);
+  const Timestamp start_time = fleet.get_time();
+  for (int count = 0; count < 8; ++count) {
+    fleet.hosts[0].wall_offset += 100h;
+    fleet.start_process(count % 2);
+    fleet.run_for(15min);
+  }
+  const Duration log_time = fleet.hosts[1].get_table().get_settings().log_time;
+  EXPECT_LE(log_time, fleet.get_time() - start_time + 5s);
+  EXPECT_GE(log_time, 90min);
+}
+
+}  // namespace
+}  // namespace vuora
