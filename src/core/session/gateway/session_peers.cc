@@ -234,9 +234,14 @@ void SessionPeers::maintain_peers(Timestamp now) {
 }
 
 void SessionPeers::check_access(Timestamp now) {
+  // Closing the desktop also closes its client, whose resumption token only its own check withdraws.
+  std::vector<std::pair<SessionPeer*, CloseReason>> refusals;
   for (const auto& peer : peers_) {
     if (peer->state == PeerState::closing) continue;
-    if (const std::optional<CloseReason> refusal = peer->stream.check_access(now)) close_peer(*peer, *refusal, now);
+    if (const auto refusal = peer->stream.check_access(now)) refusals.emplace_back(peer.get(), *refusal);
+  }
+  for (const auto& [peer, reason] : refusals) {
+    if (peer->state != PeerState::closing) close_peer(*peer, reason, now);
   }
   close_ended_peers(now);
 }
