@@ -283,6 +283,8 @@ RunRecords::RunRecords(const fs::path& run_directory, Shard run_shard)
   const fs::path& directory = shard.is_whole_run() ? run_directory : shard.table_directory;
   processes = read_valid_table<ProcessRow>(directory, scenario);
   process_failures = read_valid_table<ProcessFailureRow>(directory, scenario);
+  if (std::ranges::count(process_failures, ProcessRole::runner, &ProcessFailureRow::role) > 0)
+    status.is_finished = false;
   rig_delays = read_valid_table<RigDelayRow>(directory, scenario);
   host_loads = read_valid_table<HostLoadRow>(directory, scenario);
   host_times = read_valid_table<HostTimeRow>(directory, scenario);

@@ -202,6 +202,9 @@ class TimeMeter {
       const double load =
           gateway.sum_wire_bytes(window) / promise::kShareWindow / run_.get_usable_rate(*gateway_id, window.begin);
       if (load >= kMinSaturatedLoad) items.push_back(fmt::format("uplink at {:.0f}%", 100 * load));
+      const WireRate pacing_rate = gateway.compute_mean_pacing_rate(window).value_or(run_.get_pacing_rate());
+      if (pacing_rate < run_.get_pacing_rate() * (1 - promise::kShareTolerance))
+        items.push_back(fmt::format("pacing rate lowered to {:.0f} Mbps", pacing_rate.to_mbps()));
       add_steal("gateway's", gateway.host_index);
     }
     add_faults(run_.get_group(session).faults);

@@ -13,6 +13,9 @@ constexpr Duration kMaxPollInterval = 4ms;
 /// The loop fires its timers in order, so only a stall makes packets this much overdue at an endpoint's timer.
 constexpr Duration kOverdueThreshold = 5ms;
 
+/// The gateways have stopped by then, so this is only for reading what is left in the sockets.
+constexpr Duration kFinalReadDuration = 200ms;
+
 /// A datagram must be read before it is due, so the shortest one-way delay bounds the interval.
 Duration choose_poll_interval(const Scenario& scenario) {
   Duration delay = Duration::max();
@@ -36,18 +39,26 @@ class DirectNetwork::Timer final : public Endpoint {
   void handle_stream_message(ConnectionHandle /*handle*/, ByteView /*message*/, Timestamp /*now*/) override {}
   void handle_datagram(ConnectionHandle /*handle*/, const DatagramArrival& /*arrival*/, Timestamp /*now*/) override {}
 
-  [[nodiscard]] Timestamp get_next_timeout() const override { return network_.timeout_ = network_.get_next_timeout(); }
-  void handle_timeout(Timestamp now) override { network_.deliver_due_packets(now); }
-
-  void close_session(Timestamp now) override {
-    is_closed_ = true;
+  [[nodiscard]] Timestamp get_next_timeout() const override {
+    return network_.timeout_ = std::min(network_.get_next_timeout(), stop_time_);
+  }
+  void handle_timeout(Timestamp now) override {
+    if (now < stop_time_) {
+      network_.deliver_due_packets(now);
+      return;
+    }
     network_.read_sockets(now);
     network_.record_overflow();
+    network_.loop_.stop_loop();
+    is_closed_ = true;
   }
+
+  void close_session(Timestamp now) override { stop_time_ = std::min(stop_time_, now + kFinalReadDuration); }
   [[nodiscard]] bool is_closed() const override { return is_closed_; }
 
  private:
   DirectNetwork& network_;
+  Timestamp stop_time_ = kNever;
   bool is_closed_ = false;
 };
 
@@ -72,9 +83,10 @@ DirectNetwork::DirectNetwork(const Scenario& scenario, DirectConfig config, Endp
   }
   if (config_.role == Role::client) {
     sockets_.emplace(scenario, std::move(options), dispatcher_, reader_, static_cast<PacketRouter&>(*this));
+    loop.set_discard_handler(std::bind_front(&DirectNetwork::record_discard, this));
     if (config_.is_tapped) arrivals_.emplace(config_.run_directory, config_.part_name, config_.start_time);
   }
-  loop.set_discard_handler(std::bind_front(&DirectNetwork::record_discard, this));
+
   loop.add_endpoint([this](EndpointIo& io, Timestamp /*now*/) {
     update_timer_ = [&driver = dynamic_cast<EndpointDriver&>(io)] { driver.update_timer(); };
     return std::make_unique<Timer>(*this);

@@ -68,6 +68,7 @@ void ModelledEndpoint::handle_timeout(Timestamp now) {
 void ModelledEndpoint::close_session(Timestamp /*now*/) {
   is_stopped_ = true;
   for (const auto& [handle, connection] : connections_) connection->abandon_tunnelled_datagrams();
+  connections_.clear();
 }
 
 void ModelledEndpoint::open_connection(ConnectionHandle handle, const std::string& address, const Token& token,

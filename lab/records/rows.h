@@ -165,7 +165,7 @@ struct EventRow {
   std::uint32_t event_index = 0;  // In Scenario::events.
 };
 
-VUORA_ENUM(ProcessRole, gateway, desktop, client, relay, tap);
+VUORA_ENUM(ProcessRole, gateway, desktop, client, relay, tap, runner, service);
 
 struct ProcessRow {
   static constexpr std::string_view kTableName = "processes";

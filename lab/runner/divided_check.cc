@@ -31,24 +31,31 @@ struct RowBatch {
 /// One connection from every host to every shard, each used in that direction only.
 class ShardMesh {
  public:
-  ShardMesh(HostGroup& hosts, const RunOptions& options, std::size_t shard_count, const ClusterKey& key,
-            PortAllocator& ports)
-      : host_index_(options.host_index) {
+  /// The shards are the first `shard_count` of `live_hosts`.
+  ShardMesh(HostGroup& hosts, const RunOptions& options, std::span<const std::size_t> live_hosts,
+            std::size_t shard_count, const ClusterKey& key, PortAllocator& ports)
+      : rank_(std::ranges::find(live_hosts, options.host_index) - live_hosts.begin()) {
     const SocketAddress address = get_shared_bind_address(options, ports.allocate_address().port);
     std::future<std::vector<TlsConnection>> accepted;
-    if (host_index_ < shard_count)
-      accepted = std::async(std::launch::async, [&] { return accept_hosts(address, key, 0, options.hosts.size()); });
+    if (rank_ < shard_count)
+      accepted = std::async(std::launch::async, [&] { return accept_hosts(address, key, 0, live_hosts.size()); });
     const std::vector<std::uint16_t> shard_ports = hosts.exchange_values(address.port);
     std::vector<TlsConnection> connections(shard_count);
     for (std::size_t count = 0; count < shard_count; ++count) {
-      const std::size_t index = (host_index_ + count) % shard_count;  // So that the hosts do not all dial the same one.
-      connections[index] = connect_host(resolve_address(fmt::format("{}:{}", options.hosts[index], shard_ports[index])),
-                                        key, host_index_);
+      const std::size_t index = (rank_ + count) % shard_count;  // So that the hosts do not all dial the same one.
+      const std::size_t host = live_hosts[index];
+      connections[index] =
+          connect_host(resolve_address(fmt::format("{}:{}", options.hosts[host], shard_ports[host])), key, rank_);
     }
-    for (TlsConnection& connection : connections) outputs_.emplace_back(std::move(connection), outputs_.size());
+    for (TlsConnection& connection : connections)
+      outputs_.emplace_back(std::move(connection), live_hosts[outputs_.size()]);
     if (!accepted.valid()) return;
-    for (TlsConnection& connection : accepted.get()) inputs_.emplace_back(std::move(connection), inputs_.size());
+    for (TlsConnection& connection : accepted.get())
+      inputs_.emplace_back(std::move(connection), live_hosts[inputs_.size()]);
   }
+
+  /// Returns this host's index among the live ones, which is that of its shard if it has one.
+  [[nodiscard]] std::size_t get_rank() const { return rank_; }
 
   void transfer_tables(const ShardPlan& plan, const std::filesystem::path& run_directory,
                        const std::filesystem::path& shard_directory) {
@@ -73,10 +80,10 @@ class ShardMesh {
   /// See Shard::Exchange.
   std::vector<ByteVector> exchange_bytes(const ByteVector& bytes, Recipients recipients) {
     const std::size_t recipient_count = recipients == Recipients::all_shards ? outputs_.size() : 1;
-    std::vector<ByteVector> parts(host_index_ < recipient_count ? outputs_.size() : 0);
+    std::vector<ByteVector> parts(rank_ < recipient_count ? outputs_.size() : 0);
     std::vector<std::function<void()>> tasks{[&] {
       for (std::size_t count = 0; count < recipient_count; ++count)
-        outputs_[(host_index_ + count) % recipient_count].send_message(bytes);
+        outputs_[(rank_ + count) % recipient_count].send_message(bytes);
     }};
     for (std::size_t index = 0; index < parts.size(); ++index) {
       tasks.emplace_back([&, index] { parts[index] = inputs_[index].receive_message<ByteVector>(); });
@@ -86,7 +93,7 @@ class ShardMesh {
   }
 
  private:
-  std::size_t host_index_;
+  std::size_t rank_;
   std::deque<HostChannel> outputs_;  // By shard.
   std::deque<HostChannel> inputs_;   // By host. Empty unless this host is a shard.
 };
@@ -108,7 +115,8 @@ CheckMode choose_check_mode(HostGroup& hosts, const RunOptions& options, const S
 void run_divided_check(HostGroup& hosts, const RunOptions& options, const Scenario& scenario,
                        const std::filesystem::path& run_directory, const ClusterKey& key, PortAllocator& ports,
                        bool is_tapped) {
-  const std::size_t shard_count = std::min<std::size_t>(options.hosts.size(), scenario.cluster.gateway_count);
+  const std::vector<std::size_t> live_hosts = hosts.list_live_hosts();
+  const std::size_t shard_count = std::min<std::size_t>(live_hosts.size(), scenario.cluster.gateway_count);
   std::vector<SendCount> counts;
   for (const std::vector<SendCount>& host_counts : hosts.exchange_values(count_sends(run_directory, scenario))) {
     counts.insert(counts.end(), host_counts.begin(), host_counts.end());
@@ -119,13 +127,13 @@ void run_divided_check(HostGroup& hosts, const RunOptions& options, const Scenar
     std::error_code ignored_error;
     std::filesystem::remove_all(shard_directory, ignored_error);
   };
-  ShardMesh mesh(hosts, options, shard_count, key, ports);
+  ShardMesh mesh(hosts, options, live_hosts, shard_count, key, ports);
   mesh.transfer_tables(plan, run_directory, shard_directory);
-  if (options.host_index < shard_count) {
+  if (mesh.get_rank() < shard_count) {
     fmt::print(stderr, "Checking this host's gateways and their sessions\n");
     if (is_tapped) record_host_network_losses(shard_directory);
     const RunAnalysis analysis = analyze_run(RunRecords(
-        run_directory, {options.host_index, shard_count, shard_directory, plan.list_session_scopes(options.host_index),
+        run_directory, {mesh.get_rank(), shard_count, shard_directory, plan.list_session_scopes(mesh.get_rank()),
                         std::bind_front(&ShardMesh::exchange_bytes, &mesh)}));
     if (hosts.is_first_host()) store_analysis(run_directory, analysis);
   }

@@ -1,6 +1,7 @@
 #include "lab/runner/file_transfer.h"
 
 #include <algorithm>
+#include <boost/scope_exit.hpp>
 #include <fstream>
 #include <future>
 
@@ -43,9 +44,15 @@ void send_files(HostChannel& channel, const fs::path& run_directory, CheckMode m
 void receive_file(HostChannel& channel, const fs::path& path) {
   fs::create_directories(path.parent_path());
   if (fs::exists(path)) throw std::runtime_error("two hosts have the file " + path.string());
-  std::ofstream file(path, std::ios::binary);
+  const fs::path partial_path = fs::path(path) += ".partial";
+  BOOST_SCOPE_EXIT_ALL(&) {
+    std::error_code ignored_error;
+    fs::remove(partial_path, ignored_error);
+  };
+  std::ofstream file(partial_path, std::ios::binary);
   for (ByteView chunk; !(chunk = channel.receive_message<ByteView>()).empty();) file << view_as_text(chunk);
   if (!file.flush()) throw std::runtime_error("cannot write " + path.string());
+  fs::rename(partial_path, path);
 }
 
 void receive_files(HostChannel& channel, const fs::path& run_directory) {
@@ -65,7 +72,9 @@ void gather_run_files(HostGroup& hosts, const fs::path& run_directory, CheckMode
   std::vector<std::future<void>> transfers;
   for (HostChannel& channel : hosts.get_channels()) {
     transfers.push_back(std::async(std::launch::async, [&] {
-      hosts.is_first_host() ? receive_files(channel, run_directory) : send_files(channel, run_directory, mode);
+      hosts.use_channel(channel, [&] {
+        hosts.is_first_host() ? receive_files(channel, run_directory) : send_files(channel, run_directory, mode);
+      });
     }));
   }
   for (std::future<void>& transfer : transfers) transfer.get();

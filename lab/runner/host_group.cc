@@ -12,6 +12,8 @@ namespace {
 
 /// Covers the slowest step that a host waits for: the others' file transfers.
 constexpr Duration kPeerTimeout = 10min;
+/// A host whose kernel answers nothing for this long is lost.
+constexpr Duration kHostSilenceTimeout = 60s;
 /// The sample with the shortest round trip is used.
 constexpr int kClockSampleCount = 32;
 constexpr std::size_t kReadSize = 256'000;
@@ -21,7 +23,9 @@ constexpr std::size_t kReadSize = 256'000;
 HostChannel::HostChannel(TlsConnection connection, std::size_t peer_host_index)
     : peer_host_index_(peer_host_index),
       stream_(std::move(connection.socket), connection.secrets.stream, kMaxMessageSize, pool_),
-      scratch_(kReadSize) {}
+      scratch_(kReadSize) {
+  enable_tcp_keepalive(stream_.get_socket(), kHostSilenceTimeout);
+}
 
 void HostChannel::check_connection() {
   if (!received_messages_.empty()) return;
@@ -51,7 +55,7 @@ void HostChannel::wait_for_peer(short events) const {
 
 HostGroup::HostGroup(std::size_t host_index, std::size_t host_count, const SocketAddress& address,
                      const ClusterKey& key)
-    : host_index_(host_index) {
+    : host_index_(host_index), is_lost_(host_count) {
   if (!is_first_host()) {
     channels_.emplace_back(connect_host(address, key, host_index), 0);
   } else if (host_count > 1) {
@@ -61,21 +65,45 @@ HostGroup::HostGroup(std::size_t host_index, std::size_t host_count, const Socke
   }
 }
 
+void HostGroup::use_channel(const HostChannel& channel, const std::function<void()>& use) {
+  if (is_lost_[channel.get_peer_index()]) return;
+  try {
+    use();
+  } catch (const std::runtime_error& error) {
+    if (!is_first_host() || !handle_loss_) throw;
+    is_lost_[channel.get_peer_index()] = true;
+    handle_loss_(channel.get_peer_index(), error.what());
+  }
+}
+
+std::vector<std::size_t> HostGroup::list_live_hosts() {
+  const std::vector<int> flags = exchange_values(1);
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < flags.size(); ++index) {
+    if (flags[index] == 1) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 HostClockOffset HostGroup::measure_clock_offset() {
-  HostClockOffset best{.max_error = is_first_host() ? 0ns : Duration::max()};
-  for (HostChannel& channel : channels_) {
-    for (int index = 0; index < kClockSampleCount; ++index) {
-      if (is_first_host()) {
-        channel.receive_message<int>();
-        channel.send_message(get_monotonic_time());
-        continue;
-      }
-      const Timestamp send_time = get_monotonic_time();
-      channel.send_message(index);
-      const auto remote_time = channel.receive_message<Timestamp>();
-      const Duration half_round_trip = (get_monotonic_time() - send_time) / 2;
-      if (half_round_trip < best.max_error) best = {send_time + half_round_trip - remote_time, half_round_trip};
+  if (is_first_host()) {
+    for (HostChannel& channel : channels_) {
+      use_channel(channel, [&] {
+        for (int index = 0; index < kClockSampleCount; ++index) {
+          channel.receive_message<int>();
+          channel.send_message(get_monotonic_time());
+        }
+      });
     }
+    return {};
+  }
+  HostClockOffset best{.max_error = Duration::max()};
+  for (int index = 0; index < kClockSampleCount; ++index) {
+    const Timestamp send_time = get_monotonic_time();
+    channels_.front().send_message(index);
+    const auto remote_time = channels_.front().receive_message<Timestamp>();
+    const Duration half_round_trip = (get_monotonic_time() - send_time) / 2;
+    if (half_round_trip < best.max_error) best = {send_time + half_round_trip - remote_time, half_round_trip};
   }
   return best;
 }

@@ -26,6 +26,7 @@ class HostChannel {
     return Decoder(receive_bytes()).decode_value<Message>().value();
   }
 
+  [[nodiscard]] std::size_t get_peer_index() const { return peer_host_index_; }
   /// Throws if the connection has ended. Never blocks.
   void check_connection();
 
@@ -56,15 +57,17 @@ class HostGroup {
   /// `address` is where host 0 listens.
   HostGroup(std::size_t host_index, std::size_t host_count, const SocketAddress& address, const ClusterKey& key);
 
-  /// Returns every host's `value`, by host, on the first host, and nothing on the others.
+  /// Returns every host's `value`, by host, on the first host, and nothing on the others. A lost host has the default.
   template <typename Value>
   std::vector<Value> gather_values(const Value& value) {
     if (!is_first_host()) {
       channels_.front().send_message(value);
       return {};
     }
-    std::vector<Value> values{value};
-    for (HostChannel& channel : channels_) values.push_back(channel.receive_message<Value>());
+    std::vector<Value> values(channels_.size() + 1);
+    values.front() = value;
+    for (HostChannel& channel : channels_)
+      use_channel(channel, [&] { values[channel.get_peer_index()] = channel.receive_message<Value>(); });
     return values;
   }
 
@@ -72,7 +75,7 @@ class HostGroup {
   template <typename Value>
   Value broadcast_value(const Value& value) {
     if (!is_first_host()) return channels_.front().receive_message<Value>();
-    for (HostChannel& channel : channels_) channel.send_message(value);
+    for (HostChannel& channel : channels_) use_channel(channel, [&] { channel.send_message(value); });
     return value;
   }
 
@@ -81,6 +84,15 @@ class HostGroup {
   std::vector<Value> exchange_values(const Value& value) {
     return broadcast_value(gather_values(value));
   }
+
+  /// From now on, the first host continues without one whose connection fails, and tells `handle_loss`.
+  void tolerate_losses(std::function<void(std::size_t host_index, const std::string& cause)> handle_loss) {
+    handle_loss_ = std::move(handle_loss);
+  }
+  /// Calls `use`, unless the host of `channel` is lost. Different channels may be used on different threads.
+  void use_channel(const HostChannel& channel, const std::function<void()>& use);
+  /// Returns the hosts that are not lost, in ascending order.
+  [[nodiscard]] std::vector<std::size_t> list_live_hosts();
 
   void wait_for_hosts() { exchange_values(0); }
   [[nodiscard]] HostClockOffset measure_clock_offset();
@@ -92,6 +104,8 @@ class HostGroup {
  private:
   std::size_t host_index_;
   std::deque<HostChannel> channels_;
+  std::deque<bool> is_lost_;  // By host.
+  std::function<void(std::size_t, const std::string&)> handle_loss_;
 };
 
 }  // namespace vuora

@@ -6,8 +6,10 @@
 #include <thread>
 
 #include "core/base/error.h"
+#include "core/session/endpoint/record_store.h"
 #include "endpoint/endpoint_loop.h"
 #include "lab/direct/direct_network.h"
+#include "lab/process/memory_reserve.h"
 #include "lab/records/run_directory.h"
 #include "lab/records/start_time.h"
 #include "lab/records/table_writer.h"
@@ -23,6 +25,9 @@ namespace vuora {
 namespace {
 
 constexpr Duration kStartPollInterval = 10ms;
+/// What a desktop or client without a relay allocates, for itself and for each session.
+constexpr std::size_t kBaseHeapSize = 8'000'000;
+constexpr std::size_t kSessionHeapSize = 150'000;
 
 Timestamp wait_for_start_time(const std::filesystem::path& run_directory, NodeId node) {
   write_text_file(get_node_path(run_directory, node, kReadyFileExtension), "");
@@ -30,6 +35,19 @@ Timestamp wait_for_start_time(const std::filesystem::path& run_directory, NodeId
     if (const std::optional<Timestamp> start_time = read_start_time(run_directory)) return *start_time;
     std::this_thread::sleep_for(kStartPollInterval);
   }
+}
+
+/// Thousands of state files cost page faults and disk writes, and only a restart reads them.
+bool needs_state_files(const Scenario& scenario, const RunPlan& plan, const EndpointProcessPlan& process) {
+  return plan.has_relay() || std::ranges::any_of(scenario.events, [&](const Event& event) {
+           return event.group_index == process.group_index &&
+                  (event.action == Action::restart_clients || event.action == Action::restart_desktops);
+         });
+}
+
+std::shared_ptr<std::uint8_t> allocate_record_region(SessionId /*session_id*/) {
+  const auto bytes = std::make_shared<ByteVector>(RecordStore::kRegionSize);
+  return {bytes, bytes->data()};
 }
 
 DirectConfig create_direct_config(const EndpointNodeOptions& options, const RunPlan& plan, NodeId node) {
@@ -79,6 +97,9 @@ void run_endpoint_node(const EndpointNodeOptions& options) {
         fmt::format("--index must be under {}, got {}", plan.endpoint_processes.size(), options.process_index));
   }
   const NodeId node{options.role == Role::client ? ProcessRole::client : ProcessRole::desktop, options.process_index};
+  const EndpointProcessPlan& process = plan.endpoint_processes[options.process_index];
+  if (!plan.has_relay() && plan.enable_prefault && options.restart_count == 0)
+    grow_heap_with_huge_pages(kBaseHeapSize + (process.session_ids.size() * kSessionHeapSize));
   TableWriter<RigDelayRow> delay_table(options.run_directory, format_node_name(node));
   std::unique_ptr<Workload> workload;  // This and the next outlive the loop's endpoints.
   std::optional<DirectNetwork> network;
@@ -88,17 +109,18 @@ void run_endpoint_node(const EndpointNodeOptions& options) {
   const Timestamp start_time = wait_for_start_time(options.run_directory, node);
   direct_config.start_time = start_time;
   if (!plan.has_relay()) network.emplace(scenario, std::move(direct_config), loop);
-  workload = create_workload(scenario,
-                             {.role = options.role,
-                              .process_index = options.process_index,
-                              .restart_count = options.restart_count,
-                              .run_directory = options.run_directory,
-                              .start_time = start_time,
-                              .start_wall_time = get_wall_time() + (start_time - get_monotonic_time()),
-                              .cluster_key = read_key_file(get_key_path(options.run_directory)).front(),
-                              .gateways = plan.gateways},
-                             loop.get_pool());
-  const EndpointProcessPlan& process = plan.endpoint_processes[options.process_index];
+  workload = create_workload(
+      scenario,
+      {.role = options.role,
+       .process_index = options.process_index,
+       .restart_count = options.restart_count,
+       .run_directory = options.run_directory,
+       .start_time = start_time,
+       .start_wall_time = get_wall_time() + (start_time - get_monotonic_time()),
+       .cluster_key = read_key_file(get_key_path(options.run_directory)).front(),
+       .gateways = plan.gateways,
+       .get_record_region = needs_state_files(scenario, plan, process) ? nullptr : allocate_record_region},
+      loop.get_pool());
 
   for (const SessionId session_id : process.session_ids) {
     const SessionPlan& session = scenario.sessions[session_id];

@@ -209,22 +209,37 @@ class Run {
     return is_gateway_ready(format_address(plan_.control_addresses[id.index].admin_bind_address));
   }
 
-  /// Throws if a node or a service has failed. Returns whether every service is running.
+  /// Returns whether every service is running or has failed. A failure throws, until tolerate_failures.
   bool check_processes() {
     nodes_.reap_nodes();
-    return std::ranges::all_of(services_, [](auto& entry) { return entry.second.check_service(); });
+    try {
+      return std::ranges::all_of(services_, [](auto& entry) { return entry.second.check_service(); });
+    } catch (const std::runtime_error& error) {
+      if (!record_failure_) throw;
+      record_failure_({ProcessRole::service, 0}, options_.host_index, error.what());
+      services_.clear();
+      return true;
+    }
+  }
+
+  /// A run on several hosts takes too long to repeat for the records of the remaining processes.
+  void tolerate_failures(Timestamp start_time) {
+    record_failure_ = [this, start_time](NodeId id, std::uint32_t host_index, const std::string& description) {
+      fmt::print(stderr, "The run continues after a failure: {}\n", description);
+      TableWriter<ProcessFailureRow>(directory_, format_node_name(id))
+          .append_row({id.role, id.index, host_index, get_monotonic_time() - start_time});
+    };
+    nodes_.set_failure_handler(
+        [this](NodeId id, const std::string& description) { record_failure_(id, options_.host_index, description); });
+    hosts_.tolerate_losses([this](std::uint32_t host_index, const std::string& description) {
+      record_failure_({ProcessRole::runner, host_index}, host_index, description);
+    });
   }
 
   void apply_events(Timestamp start_time) {
     publish_start_time(directory_, start_time);
     if (tap_) tap_->start_recording(start_time);
-    if (get_host_count() > 1) {
-      nodes_.set_failure_handler([this, start_time](NodeId id, const std::string& description) {
-        fmt::print(stderr, "The run continues, but {}\n", description);
-        TableWriter<ProcessFailureRow>(directory_, format_node_name(id))
-            .append_row({id.role, id.index, options_.host_index, get_monotonic_time() - start_time});
-      });
-    }
+    if (get_host_count() > 1) tolerate_failures(start_time);
     ProcessFaultInjector injector(scenario_, plan_.run, nodes_, directory_, start_time);
     HostLoadMonitor load_monitor(directory_, options_.host_index, get_monotonic_time() - start_time);
     const bool is_terminal = ::isatty(STDERR_FILENO) == 1;
@@ -288,7 +303,7 @@ class Run {
     const std::vector<HostClockOffset> end_offsets = hosts_.exchange_values(hosts_.measure_clock_offset());
     fmt::print(stderr, "Reading the ledger and the records\n");
     write_ledger_table(hosts_, directory_, scenario_.cluster.gateway_count,
-                       is_service_host() ? service_addresses_.archive : "");
+                       get_host_count() == 1 || !services_.empty() ? service_addresses_.archive : "");
     services_.clear();
     const CheckMode mode = choose_check_mode(hosts_, options_, scenario_, directory_);
     if (mode == CheckMode::divided)
@@ -311,6 +326,7 @@ class Run {
   std::map<Service, ServiceSupervisor> services_;
   ServiceAddresses service_addresses_;
   std::optional<WireTap> tap_;
+  std::function<void(NodeId, std::uint32_t, const std::string&)> record_failure_;
   NodeSet nodes_;
 };
 

@@ -50,7 +50,7 @@ class EndpointLoop {
   /// `prepare_send` runs before an endpoint's datagram or stream message reaches its socket.
   void set_send_handler(std::function<void()> prepare_send);
   /// `handle_discard` gets each tunnelled datagram that arrives after its connection was closed, and the dialled
-  /// address.
+  /// address. A closed connection is then read until the gateway closes it too, so the caller needs stop_loop.
   void set_discard_handler(std::function<void(const std::string& address, ByteView datagram)> handle_discard);
   /// Makes a loop with several events in each `interval` wake only once in it.
   void set_wake_interval(Duration interval);

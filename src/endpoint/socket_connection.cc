@@ -112,7 +112,7 @@ class AsioConnection final : public SocketConnection,
       return;
     }
     ++environment_.closing_connection_count;
-    linger_timer_.expires_after(kSocketLingerTimeout);
+    linger_timer_.expires_after(environment_.handle_discard ? 24h : kSocketLingerTimeout);
     linger_timer_.async_wait([self = shared_from_this()](error_code /*error*/) {
       self->stream_watcher_.reset();
       --self->environment_.closing_connection_count;

@@ -102,6 +102,20 @@ def test_failed_process_leaves_the_other_records_and_an_invalid_run(start_scenar
     assert find_last_gateways(first, after_s=3) == {1: 0, 3: 0}
 
 
+@pytest.mark.parametrize("mode", ["gathered", "divided"])
+def test_lost_host_leaves_the_other_records_and_an_invalid_run(start_scenario, tmp_path, mode):
+    text = "duration_s = 4\ncluster.gateway_count = 3" + format_group("a", "gateway = 2")
+    options = [*create_host_options(tmp_path, 3), f"--check={mode}"]
+    first, lost, last = [start_scenario(text, *options, f"--host-index={index}") for index in range(3)]
+    lost.wait_until_started()
+    lost.process.kill()
+
+    assert first.wait_for_results().process.returncode == 3
+    assert "runner 1 on host 1 failed" in first.output
+    assert last.wait_for_exit() == 0
+    assert first.summary["picture"][0]["shown_fps"] > 0
+
+
 def test_divided_check_judges_every_session_and_keeps_its_results(start_scenario, tmp_path):
     text = "duration_s = 5\ncluster.gateway_count = 2\nevents = [{at_s = 2, action = 'kill_gateway', gateway = 1}]"
     text += format_group("a", "gateway = 1", 3) + format_group("b", "gateway = 0", 3)
