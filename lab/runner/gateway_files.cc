@@ -11,10 +11,11 @@
 namespace vuora {
 namespace {
 
-toml::array list_members(const AddressPlan& plan) {
+toml::array list_members(const ClusterSettings& cluster, const AddressPlan& plan) {
   toml::array members;
   for (const GatewayAddresses& member : plan.run.gateways) {
     members.push_back(toml::table{{"id", member.gateway_id},
+                                  {"zone", cluster.get_zone_name(member.gateway_id)},
                                   {"desktop_address", member.desktop_address},
                                   {"client_address", member.client_address},
                                   {"peer_address", plan.control_addresses[member.gateway_id].peer_address}});
@@ -31,6 +32,7 @@ void write_gateway_config(const std::filesystem::path& run_directory, const Clus
   const ControlAddresses& control = plan.control_addresses[gateway];
   toml::table config{
       {"gateway_id", gateway},
+      {"zone", cluster.get_zone_name(gateway)},
       {"data_directory", get_node_path(run_directory, node).string()},
       {"key_file", get_key_path(run_directory).string()},
       {"archive", services.archive},
@@ -53,7 +55,7 @@ void write_gateway_config(const std::filesystem::path& run_directory, const Clus
       {"repair", get_enum_name(cluster.transport.repair)},
   };
   if (services.etcd_urls.empty()) {
-    config.insert("gateways", list_members(plan));
+    config.insert("gateways", list_members(cluster, plan));
   } else {
     toml::array endpoints;
     endpoints.insert(endpoints.cend(), services.etcd_urls.begin(), services.etcd_urls.end());

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import os
 import signal
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -224,3 +225,18 @@ def test_direct_network_refuses_what_only_the_relay_models(start_scenario):
     run = start_scenario("duration_s = 1" + format_group("a", "link.block_udp = true"), "--network=direct")
     assert run.wait_for_exit() == 2
     assert "block_udp needs --network relay" in run.output
+
+
+def test_kill_of_a_zone_hits_its_gateways(run_scenario):
+    run = run_scenario(
+        "duration_s = 5\ncluster = {gateway_count = 4, zone_count = 2}\n"
+        "events = [{at_s = 2, action = 'kill_gateway', zone = 1, silent = true}]" + format_group("a", "gateway = 3"),
+        "--network=direct",
+    )
+    configs = [tomllib.loads((run.output_directory / f"nodes/gateway-{index}.toml").read_text()) for index in range(4)]
+    assert [config["zone"] for config in configs] == ["zone-0", "zone-1"] * 2
+    assert {row["gateway"] for row in run.read_table("events")} == {1, 3}
+    last_gateways = find_last_gateways(run, after_s=3)
+    assert len(last_gateways) == 2
+    assert set(last_gateways.values()) <= {0, 2}
+    assert {row["role"] for row in run.read_table("connections") if row["result"] == "opened"} == {"desktop", "client"}
