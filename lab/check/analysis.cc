@@ -15,6 +15,7 @@
 #include "lab/check/picture_checks.h"
 #include "lab/check/promise_limits.h"
 #include "lab/check/share_check.h"
+#include "lab/check/starvation_check.h"
 #include "lab/check/time_breakdown.h"
 
 namespace vuora {
@@ -56,7 +57,8 @@ SessionResults check_sessions(const CheckContext& context) {
   run_for_each_index(session_count, [&](std::size_t index) {
     const SessionRecords& session = context.run.sessions[index];
     if (!session.is_judged()) return;
-    for (const auto check : {check_frames, check_input, check_channels, check_pictures, check_keyframes}) {
+    for (const auto check :
+         {check_frames, check_input, check_channels, check_pictures, check_keyframes, check_starvation}) {
       check(context, session, clauses[index]);
     }
     max_bursts[index] = check_session_bursts(context, session, clauses[index]);

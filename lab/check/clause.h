@@ -10,8 +10,8 @@ namespace vuora {
 /// The separately judged parts of the promises, in the order of the promises. docs/promises.md defines each.
 VUORA_ENUM(Clause, one_outcome, frame_order, checksum, reference_chain, true_reason, input_order, channel_order,
            send_deadline, queue_time, show_deadline, screen_refresh, fair_share, flow_burst, pacing_rate, gateway_burst,
-           link_rate, gateway_rate, ledger_balance, ledger_sent, ledger_delivery, ledger_discards, resume_time,
-           resume_keyframe, keyframe_size, failover_cause, session_start, picture_age);
+           link_rate, gateway_rate, no_starvation, ledger_balance, ledger_sent, ledger_delivery, ledger_discards,
+           resume_time, resume_keyframe, keyframe_size, failover_cause, session_start, picture_age);
 
 /// Returns the number, from 1, of the promise that `clause` belongs to.
 [[nodiscard]] constexpr std::size_t get_promise_number(Clause clause) {
@@ -21,9 +21,10 @@ VUORA_ENUM(Clause, one_outcome, frame_order, checksum, reference_chain, true_rea
   return clause >= Clause::send_deadline ? 2 : 1;
 }
 
-/// Returns false for the clauses that can break promise 5, but that a run with no fault and no move has cases of too.
+/// Returns false for the clauses that can break a promise, but that a run which does not test it has cases of too.
 [[nodiscard]] constexpr bool exercises_promise(Clause clause) {
-  return clause != Clause::keyframe_size && clause != Clause::session_start && clause != Clause::picture_age;
+  return clause != Clause::keyframe_size && clause != Clause::session_start && clause != Clause::picture_age &&
+         clause != Clause::no_starvation;
 }
 
 /// The checks run on separate threads, and each updates its own clauses, so each has its own cache line.

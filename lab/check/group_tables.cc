@@ -94,7 +94,8 @@ void add_traffic_row(ResultTable& table, const Group& group, const GroupStatisti
                  {"estimate_mbps", statistics.session_estimates.compute_quantile(0.5)},
                  {"queue_loss_percent", compute_percent(statistics.queue_drop_count, statistics.datagram_count)},
                  {"jain_index", compute_ratio(squared_sum, session_count * statistics.squared_wire_rate_sum)},
-                 {"wire_per_payload", compute_ratio(statistics.wire_bytes, statistics.sent_payload_bytes)}});
+                 {"wire_per_payload", compute_ratio(statistics.wire_bytes, statistics.sent_payload_bytes)},
+                 {"shown_per_wire", compute_ratio(statistics.shown_bytes, statistics.wire_bytes)}});
 }
 
 void add_loss_rows(ResultTable& table, const Group& group, const GroupStatistics& statistics) {

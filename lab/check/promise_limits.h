@@ -23,6 +23,9 @@ inline constexpr Duration kCapacityMemory = 500ms;
 /// A gateway is not told of a change of its real uplink. It must follow a fall and a rise within these times.
 inline constexpr Duration kUplinkFallTime = 2s;
 inline constexpr Duration kUplinkRiseTime = 5s;
+/// The longest that a channel or a kind of message delivers nothing while frames are shown with no longer gap.
+inline constexpr Duration kMaxStarvationTime = 5s;
+inline constexpr Duration kMaxStreamingGap = 500ms;
 /// A 1,500-byte IP packet with its Ethernet overhead.
 inline constexpr double kMaxDatagramWireBytes = 1'538;
 

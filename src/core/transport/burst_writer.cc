@@ -37,7 +37,9 @@ void BurstWriter::record_frame_start(const Frame& frame, Timestamp now) {
 }
 
 Timestamp BurstWriter::get_budget_time(const SentBurst& burst) const {
-  if (burst.kind == BurstKind::bulk_messages) return pacer_.get_background_time();
+  if (burst.kind == BurstKind::bulk_messages) {
+    return sources_.queue.is_bulk_message_due() ? Timestamp::min() : pacer_.get_background_time();
+  }
   const bool starts_frame = burst.kind == BurstKind::fragments && burst.first_fragment_index == 0;
   return starts_frame && !may_overdraw_budget_ ? pacer_.get_frame_time() : Timestamp::min();
 }
@@ -50,7 +52,7 @@ PathDemand BurstWriter::get_demand(WireBytes max_burst_size) const {
   // Other bursts count only when no frame waits, so that they do not make a small frame look large to the scheduler.
   burst->ip_version = sources_.status.route.address.ip_version;
   if (demand.bulk_size == WireBytes{}) demand.bulk_size = burst->get_traffic().wire_bytes;
-  demand.is_background = burst->kind == BurstKind::bulk_messages ||
+  demand.is_background = (burst->kind == BurstKind::bulk_messages && !sources_.queue.is_bulk_message_due()) ||
                          (burst->kind == BurstKind::capacity_probe && sources_.status.is_measured);
   if (get_in_flight_size() < in_flight_limit_) {
     const WireBytes burst_size = std::min({demand.bulk_size, max_burst_size, WireBytes{kMaxBurstSize}});

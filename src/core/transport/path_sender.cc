@@ -1,6 +1,7 @@
 #include "core/transport/path_sender.h"
 
 #include <functional>
+#include <utility>
 
 #include "core/base/overhead.h"
 #include "core/base/prefetch.h"
@@ -205,19 +206,30 @@ void PathSender::update_status() {
 
 // Frames and bursts.
 
+bool PathSender::queue_bulk_message(ByteView message) {
+  // A retransmitted segment waits behind the whole queue, which therefore holds only what its reserve sends in 1.2 s.
+  constexpr Duration kMaxBulkQueueDuration = 60ms;
+  constexpr WireBytes kMinBulkQueueSize{8'000};
+  const WireBytes max_size = std::max(status_.drain_rate * kMaxBulkQueueDuration, kMinBulkQueueSize);
+  return std::cmp_less(queue_.get_bulk_byte_count(), max_size.count) && queue_.push_bulk_message(message);
+}
+
 Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output, Timestamp now) {
   expire_frames(now);
   return writer_.write_burst(traffic_class, max_size, output, now);
 }
 
 void PathSender::commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time) {
+  const bool is_bulk_message_due = queue_.is_bulk_message_due();
   const SentBurst& burst = writer_.commit_burst(accepted_count, has_send_error, return_time);
   if (accepted_count > 0) {
     history_.record_burst(burst);
     tail_timer_.record_burst(burst);
     if (burst.has_fragments()) last_fragment_time_ = return_time;
     if (status_.is_measured && burst.has_fragments()) queue_.shorten_train(burst.get_traffic().wire_bytes);
-    if (burst.kind == BurstKind::messages) overhead_rate_.add_bytes(burst.get_traffic().wire_bytes, return_time);
+    if (burst.kind == BurstKind::messages || (burst.kind == BurstKind::bulk_messages && is_bulk_message_due)) {
+      overhead_rate_.add_bytes(burst.get_traffic().wire_bytes, return_time);
+    }
   } else if (burst.kind == BurstKind::mtu_probe) {
     // The kernel always refuses a datagram over its own interface's MTU, so MTU discovery takes a refusal as a loss.
     mtu_.record_probe_sent();

@@ -40,10 +40,14 @@ class PathSender final : private SentHistory::Listener {
   /// Queues an encoded message for the next urgent datagram, which is not retransmitted.
   /// Returns false if the bounded message queue is full.
   bool queue_message(ByteView message) { return queue_.push_message(message); }
-  /// The same for a message of the lowest priority, which gets only what the rest leaves of the budget.
-  bool queue_bulk_message(ByteView message) { return queue_.push_bulk_message(message); }
+  /// The same for a message of the lowest priority, which gets what the rest leaves of the budget, and at least 5%.
+  bool queue_bulk_message(ByteView message);
   /// Returns the number of datagrams that such messages fill.
   [[nodiscard]] std::size_t get_bulk_queue_size() const { return queue_.get_bulk_payload_count(); }
+  /// Returns what such messages leave of `rate` for a backlog of frames.
+  [[nodiscard]] WireRate subtract_bulk_reserve(WireRate rate) const {
+    return get_bulk_queue_size() == 0 ? rate : rate - rate / (SendQueue::kOtherBytesPerReservedByte + 1);
+  }
 
   /// Returns whether every data and parity fragment of the frames started so far has been sent once.
   [[nodiscard]] bool can_start_frame() const { return !frames_.has_unsent_fragments(); }

@@ -39,6 +39,12 @@ std::optional<SentBurst> SendQueue::plan_bulk_burst() const {
   if (mtu_.has_pending_probe()) {
     return SentBurst{.datagram_size = mtu_.get_pending_probe_size(), .kind = BurstKind::mtu_probe};
   }
+  if (is_bulk_message_due()) {
+    SentBurst burst = bulk_messages_.plan_burst();
+    const std::int64_t earned_count = bulk_credit_.count / kOtherBytesPerReservedByte / burst.datagram_size;
+    burst.datagram_count = static_cast<std::uint16_t>(std::clamp<std::int64_t>(earned_count, 1, burst.datagram_count));
+    return burst;
+  }
   if (frames_.get_pending_size() > WireBytes{}) return frames_.plan_burst();
   if (pending_probe_size_ > WireBytes{}) {
     const std::uint16_t size = mtu_.get_datagram_size();
@@ -56,8 +62,22 @@ ByteView SendQueue::get_payloads(const SentBurst& burst) const {
   return ByteView(kPadding).first(burst.datagram_size - kControlOverhead);
 }
 
+void SendQueue::update_bulk_credit(const SentBurst& burst) {
+  const WireBytes size = burst.get_traffic().wire_bytes;
+  if (burst.kind != BurstKind::bulk_messages) {
+    bulk_credit_ += size;
+    return;
+  }
+  // The debt is at most this burst's, so a transfer that has used idle time does not wait long once the link is full.
+  // No credit outlasts the queue.
+  const WireBytes cost = size * kOtherBytesPerReservedByte;
+  bulk_credit_ = std::max(bulk_credit_, WireBytes{}) - cost;
+  if (burst.datagram_count == bulk_messages_.get_payload_count()) bulk_credit_ = std::min(bulk_credit_, WireBytes{});
+}
+
 void SendQueue::record_sent(const SentBurst& burst) {
   const Traffic traffic = burst.get_traffic();
+  if (!bulk_messages_.is_empty()) update_bulk_credit(burst);
   switch (burst.kind) {
     case BurstKind::fragments:
     case BurstKind::repairs:

@@ -10,6 +10,9 @@ namespace vuora {
 /// and the MTU probes.
 class SendQueue {
  public:
+  /// While bulk messages wait, they get at least one byte for this many bytes of all other traffic, which is 5%.
+  static constexpr std::int64_t kOtherBytesPerReservedByte = 19;
+
   /// The arguments must outlive the queue.
   SendQueue(OutgoingFrames& frames, MtuDiscovery& mtu, TransportCounters& counters);
 
@@ -31,7 +34,10 @@ class SendQueue {
     return frames_.get_pending_size() > WireBytes{} || mtu_.has_pending_probe() || pending_probe_size_ > WireBytes{} ||
            !bulk_messages_.is_empty();
   }
-  /// Returns an MTU probe, or else repairs, fragments, a capacity probe or bulk messages, in that order.
+  /// Returns whether waiting bulk messages have had less than their reserved part of the path's traffic.
+  [[nodiscard]] bool is_bulk_message_due() const { return bulk_credit_.count > 0 && !bulk_messages_.is_empty(); }
+  /// Returns an MTU probe, or else due bulk messages, repairs, fragments, a capacity probe or other bulk messages, in
+  /// that order.
   [[nodiscard]] std::optional<SentBurst> plan_bulk_burst() const;
   /// Returns the payloads of a planned burst without fragments, or one payload that all its datagrams share.
   [[nodiscard]] ByteView get_payloads(const SentBurst& burst) const;
@@ -39,6 +45,7 @@ class SendQueue {
   void record_sent(const SentBurst& burst);
 
   [[nodiscard]] std::size_t get_bulk_payload_count() const { return bulk_messages_.get_payload_count(); }
+  [[nodiscard]] std::size_t get_bulk_byte_count() const { return bulk_messages_.get_size(); }
   /// Returns whether feedback has covered every requested capacity probe.
   [[nodiscard]] bool is_probe_complete() const {
     return pending_probe_size_ <= WireBytes{} && counters_.confirmed.covered.datagram_count >= probe_end_sequence_;
@@ -48,11 +55,14 @@ class SendQueue {
   void list_hot_memory(PrefetchList& list) const { messages_.list_hot_memory(list); }
 
  private:
+  void update_bulk_credit(const SentBurst& burst);
+
   OutgoingFrames& frames_;
   MtuDiscovery& mtu_;
   TransportCounters& counters_;
   MessageQueue messages_;
   MessageQueue bulk_messages_;
+  WireBytes bulk_credit_;  // Other traffic that has passed bulk messages, less what their own bytes have paid for.
   WireBytes pending_probe_size_;
   std::int64_t probe_end_sequence_ = 0;
   Timestamp ping_time_ = kNever;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "core/protocol/frame.h"
+
 namespace vuora {
 namespace {
 
@@ -20,6 +22,8 @@ constexpr Duration kAcknowledgmentSlack = 30ms;
 constexpr Duration kPathMeasurementInterval = 10s;
 // A segment can wait in the gateway for as long as video fills the link, which says nothing about the next segment.
 constexpr Duration kMaxSegmentRoundTrip = 1s;
+// A retransmission waits behind the whole queue, which drains slowly while video fills the link.
+constexpr Duration kMaxTargetDelay = kFrameDeadline;
 // A transfer after a longer pause starts with slow start.
 constexpr Duration kSegmentRateLifetime = 1s;
 
@@ -29,7 +33,7 @@ Duration ChannelPacer::get_round_trip() const { return std::min(round_trip_, kMa
 
 bool ChannelPacer::is_window_open(std::size_t in_flight_count) const {
   const double window = (segment_rate_ * to_seconds(round_trip_ - queue_delay_ + kAcknowledgmentSlack)) +
-                        profile_.target_segment_count + 1;
+                        std::min(profile_.target_segment_count, segment_rate_ * to_seconds(kMaxTargetDelay)) + 1;
   return static_cast<double>(in_flight_count) < (is_draining_ ? 1 : slow_start_window_.value_or(window));
 }
 
@@ -71,8 +75,8 @@ void ChannelPacer::record_acknowledgment(const ClockOffset::Sample& sample, std:
         static_cast<double>(acknowledged_count) / to_seconds(std::clamp<Duration>(interval, 1ms, 1s));
     const bool is_window_used = static_cast<double>(2 * in_flight_count) >= *slow_start_window_ ||
                                 *slow_start_window_ < 2 * profile_.initial_window;
-    const Duration max_delay =
-        std::max(2 * profile_.target_delay, from_seconds(profile_.slow_start_segment_count / delivery_rate));
+    const Duration max_delay = std::clamp(from_seconds(profile_.slow_start_segment_count / delivery_rate),
+                                          2 * profile_.target_delay, 2 * kMaxTargetDelay);
     peak_delivery_rate_ = std::max(peak_delivery_rate_, delivery_rate);
     if (queue_delay_ > max_delay) {
       ++delayed_sample_count_;
@@ -130,7 +134,7 @@ double ChannelPacer::compute_loss_decrease() const {
 }
 
 Duration ChannelPacer::compute_target_delay(double segment_rate) const {
-  return std::max(profile_.target_delay, from_seconds(profile_.target_segment_count / segment_rate));
+  return std::clamp(from_seconds(profile_.target_segment_count / segment_rate), profile_.target_delay, kMaxTargetDelay);
 }
 
 }  // namespace vuora

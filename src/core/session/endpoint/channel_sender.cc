@@ -8,6 +8,8 @@ constexpr Duration kSegmentBurstDuration = 2ms;
 // A segment may wait in the gateway for a whole frame deadline.
 constexpr Duration kSegmentTimeoutMargin = kFrameDeadline;
 constexpr int kMaxSegmentTimeoutExponent = 3;
+// A queue that input and audio keep full can drop several retransmissions in a row.
+constexpr Duration kMaxSegmentTimeout = 1250ms;
 
 }  // namespace
 
@@ -146,7 +148,8 @@ bool ChannelSender::create_segment() {
 }
 
 void ChannelSender::start_retransmission_timer(Timestamp now) {
-  retransmission_time_ = now + (pacer_.get_round_trip() + kSegmentTimeoutMargin) * (1 << timeout_count_);
+  retransmission_time_ =
+      now + std::min((pacer_.get_round_trip() + kSegmentTimeoutMargin) * (1 << timeout_count_), kMaxSegmentTimeout);
 }
 
 }  // namespace vuora

@@ -346,7 +346,7 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
   const WireRate rate = std::min(get_frame_service_rate(), path_rate);
   return {.now = now,
           .started_size = get_started_size(),
-          .rate = rate,
+          .rate = connection_.get_path().subtract_bulk_reserve(rate),
           .is_uplink_limited = path_rate > rate,
           .is_overloaded = encoder_.get_unsolicited_rate() > rate,
           .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now),

@@ -101,6 +101,20 @@ TEST(EndpointTrafficTest, ChannelUsesOnlyWhatVideoLeaves) {
   EXPECT_LE(to_seconds(measure_transfer_time(run, ChannelDirection::down, 15'000'000)), 11);
 }
 
+TEST(EndpointTrafficTest, ChannelGetsItsReserveWhateverLimitsTheVideo) {
+  for (const std::string_view limit :
+       {"link.capacity_mbps = 16", "link.capacity_mbps = 16\nadaptive = false\nkeyframe_bytes = 60000",
+        "adaptive = false\nkeyframe_bytes = 60000\n[cluster]\nuplink_mbps = 16"}) {
+    const SimulatedRun run(
+        fmt::format("duration_s = 7\n[[groups]]\nname = 'user'\nsession_count = 1\ntrace = 'traces/video.csv'\n"
+                    "size_scale = 4\nchannel_mbps = 0.3\n{}",
+                    limit));
+    EXPECT_THAT(run.get_failures(), testing::IsEmpty()) << limit;
+    // The desktop writes these bytes in 5.3 s.
+    EXPECT_LE(to_seconds(measure_transfer_time(run, ChannelDirection::down, 200'000)), 5.6) << limit;
+  }
+}
+
 TEST(EndpointTrafficTest, ChannelDoesNotLowerVideoRateOnThinLink) {
   const auto compute_video_size = [](std::string_view channel) {
     const SimulatedRun run(format_office_scenario(
