@@ -30,6 +30,8 @@ MAX_GROUP_SIZE = 2_000
 SAMPLE_INTERVAL_S = 0.5
 # RLIMIT_NPROC does not apply to root, so the gateways run as another user, with a capability for the rig's files.
 GATEWAY_COMMAND_PREFIX = ["setpriv", "--reuid=54322", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+# A process of ends stands for a thousand hosts, whose CPU time busy gateways could not take.
+END_COMMAND_PREFIX = ["nice", "--adjustment=-10"]
 FIREWALL_RULES = """
 table ip rig {
   set silent { type ipv4_addr; }
@@ -241,7 +243,7 @@ class FleetRig:
                     "start-time-s": start_time,
                     "login-interval-s": interval_s,
                 }
-                command = ["nsenter", f"--net=/run/netns/ends{group}", str(SESSION_PROGRAM)]
+                command = [*END_COMMAND_PREFIX, "nsenter", f"--net=/run/netns/ends{group}", str(SESSION_PROGRAM)]
                 command += [f"--{name}={value}" for name, value in options.items()] + ["--desktop"] * (
                     role == "desktop"
                 )

@@ -24,7 +24,9 @@ namespace {
 constexpr std::size_t kKeyframeSize = 20'000;
 constexpr std::size_t kDeltaFrameSize = 1'000;
 constexpr Duration kFrameInterval = 5s;
-constexpr Duration kTickInterval = 100ms;
+/// A posted task makes the loop read the timeout of every end, so there are few.
+constexpr Duration kCaptureInterval = 1s;
+constexpr Duration kFlushInterval = 100ms;
 constexpr Duration kLatenessThreshold = 100ms;
 /// One thread serves what would be a thousand hosts, so it batches their timers.
 constexpr Duration kWakeInterval = 4ms;
@@ -119,14 +121,19 @@ class SessionLoad {
 
   void run_sessions() {
     std::this_thread::sleep_until(get_login_time());
-    run_tick(get_monotonic_time());
+    add_due_sessions();
+    loop_.set_iteration_handler([this] { add_due_sessions(); });
     loop_.set_wake_interval(kWakeInterval);
     loop_.set_lateness_handler(kLatenessThreshold, [](Duration lateness, Timestamp now) {
       print_event(now, 0, "late", 0, std::to_string(lateness / 1ms));
     });
-    const PeriodicTask ticker("ticker", [this] {
-      if (!is_tick_pending_.exchange(true)) loop_.post_task([this](Timestamp now) { run_tick(now); });
-      return kTickInterval;
+    const PeriodicTask flusher("fleet_sessions", [] {
+      std::ignore = std::fflush(stdout);
+      return kFlushInterval;
+    });
+    const PeriodicTask capturer("fleet_sessions", [this] {
+      if (options_.is_desktop) loop_.post_task([this](Timestamp now) { capture_frames(now); });
+      return kCaptureInterval;
     });
     loop_.run_until_closed();
   }
@@ -136,11 +143,13 @@ class SessionLoad {
     return Timestamp{from_seconds(options_.start_time_s + (static_cast<double>(next_id_) * options_.login_interval_s))};
   }
 
-  void run_tick(Timestamp now) {
-    for (; next_id_ < options_.end_id && get_login_time() <= now; next_id_ += options_.id_step) add_session();
+  void add_due_sessions() {
+    for (; next_id_ < options_.end_id && get_login_time() <= get_monotonic_time(); next_id_ += options_.id_step)
+      add_session();
+  }
+
+  void capture_frames(Timestamp now) {
     for (StaticDesktop& desktop : desktops_) desktop.capture_frame(now);
-    std::ignore = std::fflush(stdout);
-    is_tick_pending_ = false;
   }
 
   void add_session() {
@@ -163,7 +172,6 @@ class SessionLoad {
   LoadOptions options_;
   ClusterKey key_;
   SessionId next_id_;
-  std::atomic<bool> is_tick_pending_ = false;
   std::deque<StaticDesktop> desktops_;
   std::deque<PassiveClient> clients_;
   EndpointLoop loop_;
