@@ -65,6 +65,8 @@ class FaultBenchmark:
                 f"    {first - start_time:3.0f}-{last - start_time:3.0f} s: cores: {cores};"
                 f" {rates['dials']:.0f} dials/s; ends up to {late_ms} ms late; activations {dict(causes)}"
             )
+        if self.is_verbose:
+            print(f"    dials since each gateway's start: {self.rig.sum_dial_metrics()}")
 
     def measure_rest(self, duration_s: float = REST_DURATION_S) -> dict[str, float]:
         start_time = time.monotonic()

@@ -186,6 +186,17 @@ class FleetRig:
         for gateway in gateways:
             wait_until(gateway.is_serving, 120)
 
+    def sum_dial_metrics(self) -> dict[str, int]:
+        """Returns the running gateways' dials and failed handshakes since each one's start, by their labels."""
+        sums: collections.Counter[str] = collections.Counter()
+        for gateway in self.gateways:
+            if gateway.process and gateway.process.poll() is None:
+                with contextlib.suppress(OSError):
+                    for line in gateway.send_request("GET", "/metrics")[1].splitlines():
+                        if line.startswith(("vuora_dials_total", 'vuora_rejections_total{reason="handshake')):
+                            sums[" ".join(line.split('"')[1::2])] += int(float(line.split()[-1]))
+        return dict(+sums)
+
     def count_threads(self) -> int:
         return sum(len(list_threads(gateway)) for gateway in self.gateways)
 

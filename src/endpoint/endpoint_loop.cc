@@ -19,7 +19,8 @@ using boost::system::error_code;
 
 /// While both have work, timers and input alternate in slices of this length.
 constexpr Duration kTimeSlice = 250us;
-/// After a longer gap between two clock readings, the sockets may hold input that makes a due timer needless.
+/// After a longer gap between two clock readings, or a longer backlog, the sockets may hold input that makes a due
+/// timer needless. Timers that take unread answers for silence would add to an overload.
 constexpr Duration kPauseThreshold = 20ms;
 /// Limits how long input delays the timers after a pause. It is under the interval of a heartbeat.
 constexpr Duration kMaxCatchUpDuration = 50ms;
@@ -37,7 +38,8 @@ class EndpointLoop::State {
       const bool has_fired_all_timers = fire_due_timers();
       handle_iteration_();
       if (!has_fired_all_timers) {
-        read_input(std::exchange(has_paused_, false) ? kMaxCatchUpDuration : kTimeSlice);
+        const bool has_backlog = backlog_start_time_ < last_clock_reading_ - kPauseThreshold;
+        read_input(std::exchange(has_paused_, false) || has_backlog ? kMaxCatchUpDuration : kTimeSlice);
       } else if (has_work()) {
         wait_for_work();
       }
@@ -92,6 +94,7 @@ class EndpointLoop::State {
     for (; last_clock_reading_ < deadline && context_.poll_one() > 0; read_clock()) ++event_count;
     moderator_.count_events(event_count);
     may_have_input_ = last_clock_reading_ >= deadline;
+    backlog_start_time_ = may_have_input_ ? std::min(backlog_start_time_, last_clock_reading_) : kNever;
     report_read_delay(last_clock_reading_);
     return event_count > 0;
   }
@@ -136,7 +139,8 @@ class EndpointLoop::State {
   std::deque<EndpointDriver> drivers_;
   Timestamp last_clock_reading_;
   bool has_paused_ = false;
-  bool may_have_input_ = false;  // The last time slice ended before the input did.
+  bool may_have_input_ = false;            // The last time slice ended before the input did.
+  Timestamp backlog_start_time_ = kNever;  // Since when that has been so.
   Timestamp read_report_time_;
   Timestamp on_schedule_time_;  // No lateness before this time is left to report.
   Duration lateness_threshold_ = Duration::max();
