@@ -105,6 +105,22 @@ def test_gateway_that_keeps_stalling_is_degraded_in_status_and_metrics(fleet, op
     assert gateway.run_command("status")["degraded_gateways"] == 1
 
 
+def test_status_names_the_zone_whose_loss_leaves_too_few_slots(fleet, etcd, open_session):
+    settings = {"etcd_endpoints": etcd.urls}
+    large = fleet.add_gateway(zone="east", max_sessions=4, **settings)
+    small = fleet.add_gateway(zone="west", max_sessions=1, **settings)
+    fleet.start_together([large, small])
+    wait_until(lambda: len(large.get_member_ids()) == len(small.get_member_ids()) == 2)
+    open_session([large], 1).wait_for_frames()
+    assert large.run_command("status")["survives_zone_loss"] is True
+    open_session([large], 2).wait_for_frames()
+    assert large.run_command("status")["survives_zone_loss"] is False
+    zones = large.run_command("status", "--table", "zones")
+    assert [(row["zone"], row["missing_slots"]) for row in zones] == [("east", 1), ("west", 0)]
+    assert read_metrics(large)['vuora_usable_slots{gateway_zone="east"}'] == 4
+    assert sum(value for name, value in read_metrics(large).items() if name.startswith("vuora_dials_total")) >= 4
+
+
 def test_promtool_accepts_the_metrics_and_every_referenced_metric_exists(fleet):
     (gateway,) = fleet.start_gateways(1)
     run_program("promtool", "check", "metrics", input=gateway.send_request("GET", "/metrics")[1])
