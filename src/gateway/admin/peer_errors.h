@@ -9,11 +9,6 @@ struct PeerTimeoutError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// A connection to the peer was open when it timed out.
-struct PeerReplyTimeoutError : PeerTimeoutError {
-  using PeerTimeoutError::PeerTimeoutError;
-};
-
 /// There is no route to the peer's host, or a firewall rejects the call with an ICMP error, so it too may still be
 /// running.
 struct PeerUnreachableError : std::runtime_error {

@@ -51,13 +51,12 @@ class PeerMessageStream {
   }
 
  private:
-  /// Holds a full policy table, at under 30 bytes per entry.
   static constexpr std::size_t kMaxMessageSize = 64'000'000;
   static constexpr std::size_t kMaxCachedSize = 16'000;
 
   void wait_for_event(short event, Duration timeout = kPeerTimeout) const {
     if (!RunningTimeout(timeout).wait_for_event(std::bind_front(wait_for_socket, get_socket(), event))) {
-      throw PeerReplyTimeoutError("the call to the peer timed out");
+      throw PeerTimeoutError("the call to the peer timed out");
     }
   }
 
