@@ -22,7 +22,6 @@ function ignoreClosedError(error: unknown): void {
 async function renewToken(session: ClientSession, link: SessionLink): Promise<void> {
   try {
     const token = await link.fetchToken();
-    if (token === null) return;
     await session.renewToken(token);
     link.saveToken(token);
   } catch (error) {

@@ -27,13 +27,9 @@ export class SessionLink {
     return this.#parameters.get("secret") ?? undefined;
   }
 
-  /**
-   * Posts the token to the link's `renewal` path, and returns the broker's answer. Returns null without such a path.
-   */
-  async fetchToken(): Promise<string | null> {
-    const path = this.#parameters.get("renewal");
-    if (path === null) return null;
-    const response = await fetch(path, { method: "POST", body: this.token, mode: "same-origin" });
+  /** The path is fixed, because a link must not choose where the page posts with the user's cookies. */
+  async fetchToken(): Promise<string> {
+    const response = await fetch("renew", { method: "POST", body: this.token, mode: "same-origin" });
     if (!response.ok) throw new Error(`the broker answered with the status ${response.status}`);
     return response.text();
   }

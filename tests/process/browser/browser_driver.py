@@ -111,7 +111,7 @@ class SiteServer:
 
     def __init__(self, directory=SITE_DIRECTORY):
         self.requests = []  # The request line and the headers of each.
-        self.handle_post = None
+        self.handle_post = lambda _: ""
         site = self
 
         class Handler(http.server.SimpleHTTPRequestHandler):

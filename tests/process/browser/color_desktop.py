@@ -23,10 +23,11 @@ def encode_keyframe(color):
 
 
 class ColorDesktop:
-    """Every frame is a keyframe."""
+    """Every frame is a keyframe. With `is_static`, it sends one only after a change or a grant."""
 
     def __init__(self, token, gateways, secret=None):
         self.frame = encode_keyframe(RED)
+        self.is_static = False
         self.inputs = []
         self.audio_packets = []
         self.grant_count = 0
@@ -49,9 +50,13 @@ class ColorDesktop:
         return load_library()[f"vuora_{name}"](self.endpoint.handle, *arguments)
 
     def submit_frames(self):
+        previous_state = b"", 0
         while not self.stopping.wait(FRAME_INTERVAL_S):
-            frame = self.frame
-            self.call_function("submit_frame", byref(Frame(frame, len(frame), 0, True)), None)
+            frame, grant_count = self.frame, self.grant_count
+            if self.is_static and (frame, grant_count) == previous_state:
+                frame = b""
+            previous_state = frame or previous_state[0], grant_count
+            self.call_function("submit_frame", byref(Frame(frame, len(frame), 0, bool(frame))), None)
 
     def show_color(self, color):
         self.frame = encode_keyframe(color)

@@ -1,6 +1,7 @@
 """The npm package, installed outside the checkout."""
 
 import contextlib
+import ctypes
 import os
 import random
 import shutil
@@ -50,6 +51,11 @@ def test_whole_api_works_across_a_gateway_kill(session, run_application):
     wait_until(lambda: run_application("await app.session.sendAudio(new Uint8Array([7]))") or desktop.audio_packets)
     wait_until(lambda: desktop.send_bytes("audio", b"\5\6") or run_application("return app.audio[0]") == [5, 6])
     assert desktop.audio_packets[0] == b"\7"
+    run_application("await app.session.setMaxFrameRate(24)")
+    frame_rate = ctypes.c_uint32()
+    wait_until(
+        lambda: desktop.call_function("get_frame_rate_target", ctypes.byref(frame_rate)) == 0 and frame_rate.value == 24
+    )
     run_application("await app.session.renewToken(arguments[0])", session.issue_token("client"))
 
     data = random.Random(1).randbytes(2_000_000)

@@ -50,6 +50,16 @@ def test_picture_resumes_after_a_reload_and_after_a_hidden_tab(session, browser)
     assert "client_disconnected" not in desktop.endpoint.activation_causes[2:]
 
 
+def test_picture_resumes_after_the_browser_has_frozen_the_page(session, browser):
+    desktop = session.show_desktop()
+    browser.driver.execute_cdp_cmd("Page.setWebLifecycleState", {"state": "frozen"})
+    wait_until(lambda: "idle_timeout" in "".join(gateway.log_file.read_text() for gateway in session.gateways))
+    browser.driver.execute_cdp_cmd("Page.setWebLifecycleState", {"state": "active"})
+    browser.driver.execute_cdp_cmd("Emulation.setFocusEmulationEnabled", {"enabled": True})
+    desktop.show_color(GREEN)
+    browser.wait_for_color(GREEN)
+
+
 def test_second_tab_takes_over_and_the_first_can_take_back(session, browser):
     session.show_desktop()
     first_tab = browser.driver.current_window_handle
@@ -94,9 +104,9 @@ def test_token_is_renewed_through_the_broker_and_a_reload_uses_the_new_one(sessi
     site.handle_post = renew_token
     first_token = session.issue_token("client", lifetime_s=4)
     expiry_time = time.monotonic() + 4
-    desktop = session.show_desktop(token=first_token, renewal="/renew")
+    desktop = session.show_desktop(token=first_token)
     wait_until(lambda: posted_tokens and time.monotonic() > expiry_time + 1)
-    site.handle_post = lambda _: "no token"
+    site.handle_post = lambda _: ""
     desktop.show_color(GREEN)
     browser.driver.refresh()
     browser.wait_for_color(GREEN)
