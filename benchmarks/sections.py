@@ -125,6 +125,8 @@ COMMAND_SECTIONS = {
     "estimators": "benchmarks/compare_transport.py estimator data/traces/synthetic_wifi.csv",
     "repair": "benchmarks/compare_transport.py repair",
     "webrtc": "scripts/setup --no-build webrtc && benchmarks/webrtc/compare_webrtc.py --run-count $RUN_COUNT",
+    "browser": "scripts/setup --no-build webrtc && scripts/build-web && benchmarks/webrtc/compare_webrtc.py --browser"
+    " --run-count $RUN_COUNT",
     "membership": "scripts/setup --no-build test && benchmarks/membership.py --repeat-count $RUN_COUNT",
     "fleet_faults": "scripts/setup --no-build test && benchmarks/fleet_faults/fleet_faults.py",
     "commands": "scripts/setup --no-build test && benchmarks/command_times.py --run-count $RUN_COUNT",

@@ -11,9 +11,10 @@ import time
 from pathlib import Path
 from typing import Any
 
-from link_cases import FRAME_RATE, MAX_BITS_PER_SECOND, TAIL_S, Case, ShownFrame
+from link_cases import FRAME_RATE, TAIL_S, Case, ShownFrame
 
-from kernel_network import Link
+from kernel_network import Host, Link
+from lab import PROJECT_ROOT
 
 CHROMIUM_OPTIONS = [
     "--headless",
@@ -46,6 +47,11 @@ class SignalingHandler(http.server.SimpleHTTPRequestHandler):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments, directory=str(Path(__file__).with_name("page")))
 
+    def translate_path(self, path: str) -> str:
+        if path.startswith("/client/"):
+            self.directory = str(PROJECT_ROOT / "build/web")
+        return super().translate_path(path)
+
     def do_PUT(self) -> None:
         MESSAGE_QUEUES[self.path].put(self.rfile.read(int(self.headers["Content-Length"])))
         self.send_body(b"")
@@ -60,6 +66,17 @@ class SignalingHandler(http.server.SimpleHTTPRequestHandler):
 
     def log_message(self, *_: Any) -> None:
         pass
+
+
+def open_page(host: Host, page: str, role: str, log_directory: Path, *extra_options: str) -> None:
+    with host.enter_namespace():
+        signaling_server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), SignalingHandler)
+    signaling_server.daemon_threads = True
+    threading.Thread(target=signaling_server.serve_forever, daemon=True).start()
+    url = f"http://127.0.0.1:{signaling_server.server_address[1]}/{page}?role={role}"
+    with (log_directory / f"{role}.log").open("w") as log:
+        options = [*CHROMIUM_OPTIONS, *extra_options, f"--user-data-dir=/dev/shm/{role}"]
+        host.start_process("chromium", *options, url, stdout=log, stderr=log)
 
 
 def receive_report(role: str) -> Any:
@@ -93,14 +110,7 @@ class BrowserSessions:
         self.case, self.directory = case, directory
         self.hosts = {"sender": server.host, "receiver": client.host}
         for role, host in self.hosts.items():
-            with host.enter_namespace():
-                signaling_server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), SignalingHandler)
-            signaling_server.daemon_threads = True
-            threading.Thread(target=signaling_server.serve_forever, daemon=True).start()
-            url = f"http://127.0.0.1:{signaling_server.server_address[1]}/?role={role}"
-            with (directory / f"{role}.log").open("w") as log:
-                options = [*CHROMIUM_OPTIONS, f"--user-data-dir=/dev/shm/{role}"]
-                host.start_process("chromium", *options, url, stdout=log, stderr=log)
+            open_page(host, "index.html", role, directory)
         for role in self.hosts:
             receive_report(role)
         time.sleep(STARTUP_DELAY_S)
@@ -112,7 +122,7 @@ class BrowserSessions:
             "endMs": (self.case.duration_s + TAIL_S) * 1e3,
             "tickOffsetsMs": [self.case.get_tick_offset_s(index) * 1e3 for index in range(self.case.session_count)],
             "frameRate": FRAME_RATE,
-            "maxBitrate": MAX_BITS_PER_SECOND,
+            "maxBitrate": self.case.max_mbps * 1e6,
             "noise": self.case.select_noise()._asdict(),
         }
         for role in self.hosts:

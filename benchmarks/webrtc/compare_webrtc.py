@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Compare the product with Chromium's WebRTC on links that the kernel shapes, and print each figure's range.
 
-It needs root. Runs execute in parallel, each on cores of its own. $VUORA_BUILD_DIRECTORY selects another build.
+It needs root. With --browser, it compares the browser client with the native one instead.
+Runs execute in parallel, each on cores of its own. $VUORA_BUILD_DIRECTORY selects another build.
 """
 
 import argparse
@@ -14,15 +15,25 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "process"))
 
-from link_cases import CASES
+from link_cases import ALL_CASES, BROWSER_CASES, CASES
 
 from kernel_network import ISOLATION_PREFIX, compile_delay_line, compile_program
 from lab import PROJECT_ROOT, VUORA_BINARY
 
-CORE_COUNTS = {"webrtc": 3, "vuora": 1}
+CORE_COUNTS = {"webrtc": 3, "vuora": 1, "native": 3, "websocket": 3, "mixed": 3}
+# These run BROWSER_CASES. `mixed` has every second client in a browser.
+BROWSER_SYSTEMS = ["native", "websocket", "mixed"]
 COLUMNS = ["mbps", "p99_ms", "shown_p99_ms", "unshown_%", "freeze_ms", "wire_ratio", "rig_late_%"]
-# Figures that only one case has.
-EXTRA_FIGURES = ["regain_s", "wire_kbps"]
+# Figures that only some cases have.
+EXTRA_FIGURES = [
+    "regain_s",
+    "wire_kbps",
+    "first_frame_s",
+    "gateway_cpu_ms",
+    "link_to_ledger",
+    "worst_share_%",
+    "mean_share_%",
+]
 
 
 def compile_programs(output_directory: Path) -> None:
@@ -54,8 +65,8 @@ def execute_runs(runs: list[tuple[str, str]], program_directory: Path, output_di
             free_cores.extend(running.pop(process_id)[1])
             exit_codes.append(os.waitstatus_to_exitcode(status))
 
-    for system, case_name in sorted(runs, key=lambda run: (-CASES[run[1]].duration_s, -CORE_COUNTS[run[0]])):
-        core_count = min(CORE_COUNTS[system], host_core_count)
+    for system, case_name in sorted(runs, key=lambda run: (-ALL_CASES[run[1]].duration_s, -CORE_COUNTS[run[0]])):
+        core_count = min(CORE_COUNTS[system] + ALL_CASES[case_name].session_count // 10, host_core_count)
         wait_for_free_cores(core_count)
         cores = [free_cores.pop() for _ in range(core_count)]
         process = start_run(system, case_name, cores, program_directory, output_directory)
@@ -71,23 +82,25 @@ def format_range(values: list[float]) -> str:
 
 def print_table(output_directory: Path) -> None:
     rows, extra_lines = [["case", "system", "runs", *COLUMNS]], []
-    for case_name in CASES:
+    for case_name in ALL_CASES:
         for system in CORE_COUNTS:
             paths = output_directory.glob(f"{case_name}-{system}-*/figures.json")
             if not (runs := [json.loads(path.read_text()) for path in paths]):
                 continue
             ranges = {name: format_range([run[name] for run in runs]) for name in runs[0]}
-            extra_lines += [f"{case_name} {system} {name} {ranges[name]}" for name in EXTRA_FIGURES if name in ranges]
-            if not CASES[case_name].is_static:
-                rows.append([case_name, system, str(len(runs)), *(ranges[name] for name in COLUMNS)])
+            if extra_figures := [f"{name} {ranges[name]}" for name in EXTRA_FIGURES if name in ranges]:
+                extra_lines.append(f"{case_name} {system} {' '.join(extra_figures)}")
+            if not ALL_CASES[case_name].is_static:
+                rows.append([case_name, system, str(len(runs)), *(ranges.get(name, "") for name in COLUMNS)])
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     print(*(" ".join(map(str.ljust, row, widths)).rstrip() for row in rows), *extra_lines, sep="\n")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--systems", nargs="+", choices=list(CORE_COUNTS), default=list(CORE_COUNTS))
-    parser.add_argument("--cases", nargs="+", choices=list(CASES), default=list(CASES))
+    parser.add_argument("--browser", action="store_true", help="needs the output of scripts/build-web")
+    parser.add_argument("--systems", nargs="+", choices=list(CORE_COUNTS))
+    parser.add_argument("--cases", nargs="+", choices=list(ALL_CASES))
     parser.add_argument("--run-count", type=int, default=3, choices=range(1, 11))
     parser.add_argument(
         "--output-directory", type=Path, help="keeps each run's records; the table includes the runs already there"
@@ -95,7 +108,10 @@ def main() -> None:
     arguments = parser.parse_args()
     if os.geteuid() != 0:
         parser.error("creating network namespaces needs root")
-    runs = [(system, case_name) for system in arguments.systems for case_name in arguments.cases] * arguments.run_count
+    systems = arguments.systems or (BROWSER_SYSTEMS if arguments.browser else ["webrtc", "vuora"])
+    case_names = arguments.cases or (BROWSER_CASES if arguments.browser else CASES)
+    runs = [(system, name) for name in case_names for system in systems if (system == "mixed") == (name == "overload")]
+    runs *= arguments.run_count
     with tempfile.TemporaryDirectory() as temporary_directory:
         program_directory = Path(temporary_directory)
         output_directory = (arguments.output_directory or program_directory).resolve()

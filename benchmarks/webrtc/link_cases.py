@@ -6,7 +6,6 @@ from typing import NamedTuple
 from kernel_network import LinkSettings
 
 FRAME_RATE = 60
-MAX_BITS_PER_SECOND = 12_000_000
 WARM_UP_S = 10
 # The sessions continue for this long after the measured interval, so that its last frames can arrive.
 TAIL_S = 2
@@ -33,6 +32,9 @@ class Case:
     duration_s: int = 40
     dip: CapacityDip | None = None
     is_static: bool = False
+    max_mbps: float = 12
+    kill_s: int | None = None  # When the first session's gateway is killed.
+    shared_uplink_mbps: int | None = None  # If set, all sessions use one gateway with this uplink.
 
     def get_static_start_s(self) -> float:
         return WARM_UP_S / 2 if self.is_static else self.duration_s + 2 * TAIL_S
@@ -65,3 +67,15 @@ CASES = {
     "shared": Case(dataclasses.replace(CLEAN_LINK, capacity_mbps=4), session_count=4),
     "static": Case(CLEAN_LINK, is_static=True),
 }
+FAST_LINK = dataclasses.replace(CLEAN_LINK, capacity_mbps=50)
+# For the browser client beside the native one, both on a LoopbackLink.
+BROWSER_CASES = {
+    "loss_12": CASES["loss"],
+    "clean_25": Case(FAST_LINK, max_mbps=25),
+    "loss_25": Case(dataclasses.replace(FAST_LINK, loss_percent=2, upstream_loss_percent=2), max_mbps=25),
+    "steps_25": Case(CLEAN_LINK, max_mbps=25, dip=CapacityDip(start_s=15, end_s=25, capacity_mbps=4)),
+    "kill_25": Case(FAST_LINK, max_mbps=25, duration_s=20, kill_s=15),
+    "many": Case(LinkSettings(), session_count=200, duration_s=20, max_mbps=1.5, shared_uplink_mbps=1_000),
+    "overload": Case(LinkSettings(), session_count=400, duration_s=20, max_mbps=2, shared_uplink_mbps=600),
+}
+ALL_CASES = CASES | BROWSER_CASES

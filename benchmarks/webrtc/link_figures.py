@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import statistics
 
 from link_cases import FRAME_RATE, WARM_UP_S, CapacityDip, Case, ShownFrame
 
@@ -24,6 +25,24 @@ def compute_regain_s(frames: list[ShownFrame], dip: CapacityDip, end_s: int) -> 
     min_rate = 0.9 * compute_rate(WARM_UP_S, dip.start_s)
     times = (frame.complete_s for frame in frames if dip.end_s <= frame.complete_s <= end_s)
     return next((time - dip.end_s for time in times if compute_rate(time - 1, time) >= min_rate > 0), math.inf)
+
+
+def compute_share_figures(
+    case: Case, browser_sessions: list[list[ShownFrame]], native_sessions: list[list[ShownFrame]]
+) -> dict[str, float]:
+    """Return the payload of the browsers' worst second and of their mean second, relative to the native mean."""
+
+    def list_second_sizes(sessions: list[list[ShownFrame]]) -> list[int]:
+        seconds = range(WARM_UP_S, case.duration_s)
+        return [
+            sum(frame.size for frame in frames if int(frame.complete_s) == second)
+            for frames in sessions
+            for second in seconds
+        ]
+
+    native_size = statistics.mean(list_second_sizes(native_sessions))
+    sizes = list_second_sizes(browser_sessions)
+    return {"worst_share_%": 100 * min(sizes) / native_size, "mean_share_%": 100 * statistics.mean(sizes) / native_size}
 
 
 def compute_figures(case: Case, sessions: list[list[ShownFrame]], wire_bytes: int) -> dict[str, float]:

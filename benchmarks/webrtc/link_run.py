@@ -10,14 +10,17 @@ import time
 from pathlib import Path
 
 from browser_sessions import BrowserSessions
-from link_cases import CASES, WARM_UP_S
-from link_figures import compute_figures
+from link_cases import ALL_CASES, WARM_UP_S
+from link_figures import compute_figures, compute_share_figures
+from loopback_link import LoopbackLink
 from product_sessions import ProductSessions
+from websocket_sessions import WebSocketSessions
 
 from kernel_network import Host, KernelNetwork, Link, LinkSettings
 
 # The time for the ends to load and for the browser to generate its pictures.
 START_DELAY_S = 1.5
+PROCESS_START_S = 0.01
 
 
 def sleep_until(monotonic_time: float) -> None:
@@ -30,34 +33,58 @@ def count_sent_traffic(*links: Link) -> dict[str, int]:
 
 
 def measure_run(system: str, case_name: str, program_directory: Path, directory: Path) -> None:
-    case = CASES[case_name]
+    case = ALL_CASES[case_name]
     os.environ.update(HOME=str(directory), XDG_STATE_HOME=str(directory), TMPDIR="/dev/shm")
     lateness_path = directory / "late_packets.csv"
     network = KernelNetwork(program_directory / "delay_line", lateness_path)
-    server = network.add_link(Host("server"), LinkSettings())
-    client = network.add_link(Host("client"), case.link)
+    program = program_directory / "stream_end"
     sessions: ProductSessions | BrowserSessions
-    if system == "vuora":
-        sessions = ProductSessions(case, server, client, directory, program_directory / "stream_end")
+    if system in ("vuora", "webrtc"):
+        links = [network.add_link(Host("server"), LinkSettings()), network.add_link(Host("client"), case.link)]
+        sessions = (
+            ProductSessions(case, links[0], links[1], directory, program)
+            if system == "vuora"
+            else BrowserSessions(case, links[0], links[1], directory)
+        )
     else:
-        sessions = BrowserSessions(case, server, client, directory)
+        links = [LoopbackLink(network, case.link)]
+        browser_indexes = range(0, 0 if system == "native" else case.session_count, 2 if system == "mixed" else 1)
+        sessions = WebSocketSessions(case, links[0], directory, program, browser_indexes)
+    client = links[-1]
+    counted_links = [] if case.shared_uplink_mbps else links
 
-    start_time = time.monotonic() + START_DELAY_S
+    start_time = time.monotonic() + START_DELAY_S + case.session_count * PROCESS_START_S
     first_time, last_time = start_time + WARM_UP_S, start_time + case.duration_s
     sessions.start_streams(start_time)
     sleep_until(first_time)
-    initial_counts = count_sent_traffic(server, client)
+    initial_counts = count_sent_traffic(*counted_links)
+    initial_cpu_s = sessions.read_gateway_cpu_s() if isinstance(sessions, WebSocketSessions) else 0
     if dip := case.dip:
         for time_s, capacity_mbps in (dip.start_s, dip.capacity_mbps), (dip.end_s, case.link.capacity_mbps):
             sleep_until(start_time + time_s)
             client.change_settings(capacity_mbps=capacity_mbps)
+    if case.kill_s and isinstance(sessions, ProductSessions):
+        sleep_until(start_time + case.kill_s)
+        sessions.kill_primary_gateway()
     sleep_until(last_time)
-    counts = {key: count - initial_counts[key] for key, count in count_sent_traffic(server, client).items()}
+    cpu_s = sessions.read_gateway_cpu_s() - initial_cpu_s if isinstance(sessions, WebSocketSessions) else 0
+    counts = {key: count - initial_counts[key] for key, count in count_sent_traffic(*counted_links).items()}
 
     frames = sessions.collect_frames(start_time)
-    due_times = [int(line.split(",")[0]) / 1e9 for line in lateness_path.read_text().splitlines()]
     figures = compute_figures(case, frames, counts["wire_bytes"]) | counts
-    figures["rig_late_%"] = 100 * sum(first_time <= due < last_time for due in due_times) / counts["packet_count"]
+    if counted_links:
+        due_times = [int(line.split(",")[0]) / 1e9 for line in lateness_path.read_text().splitlines()]
+        figures["rig_late_%"] = 100 * sum(first_time <= due < last_time for due in due_times) / counts["packet_count"]
+    else:
+        del figures["wire_ratio"]
+        figures["gateway_cpu_ms"] = 1e3 * cpu_s / (last_time - first_time) / case.session_count  # Per session-second.
+    if system == "mixed":
+        figures |= compute_share_figures(case, frames[::2], frames[1::2])
+    if isinstance(client, LoopbackLink) and isinstance(sessions, ProductSessions) and counted_links:
+        if case.kill_s:
+            figures["first_frame_s"] = frames[0][0].complete_s
+        else:
+            figures["link_to_ledger"] = client.count_downstream_bytes() / sessions.read_ledger_bytes()
     (directory / "frames.json").write_text(json.dumps(frames))
     (directory / "figures.json").write_text(json.dumps(figures))
 

@@ -1,7 +1,9 @@
 """Starts gateway processes on loopback, outside a scenario, and calls their admin API."""
 
+import base64
 import collections
 import contextlib
+import hashlib
 import http.client
 import json
 import os
@@ -70,6 +72,12 @@ def create_certificate(directory, name, issuer=None, host="IP:127.0.0.1", common
     subject = f"/O={name}/CN={common_name}" if common_name else f"/O={name}"
     run_program(*command.split(), *issuer_options, "-subj", subject, "-out", certificate, "-keyout", private_key)
     return certificate, private_key
+
+
+def hash_public_key(private_key):
+    """Returns the value by which Chromium's --ignore-certificate-errors-spki-list names the key."""
+    public_key = subprocess.check_output(["openssl", "pkey", "-in", private_key, "-pubout", "-outform", "der"])
+    return base64.b64encode(hashlib.sha256(public_key).digest()).decode()
 
 
 class Gateway:

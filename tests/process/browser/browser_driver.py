@@ -1,8 +1,6 @@
 """Drives headless Chromium, and serves it files as a broker's web server would."""
 
-import base64
 import functools
-import hashlib
 import http.server
 import os
 import shutil
@@ -14,6 +12,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
+from fleet import hash_public_key
 from lab import PROJECT_ROOT, wait_until
 
 SITE_DIRECTORY = PROJECT_ROOT / "build/web"
@@ -35,11 +34,6 @@ CHROMIUM_FLAGS = [
 # ChromeDriver's defaults exempt a hidden tab from the throttling that users have.
 THROTTLING_SWITCHES = ["disable-background-timer-throttling", "disable-backgrounding-occluded-windows"]
 MAX_COLOR_ERROR = 6
-
-
-def hash_public_key(private_key):
-    public_key = subprocess.check_output(["openssl", "pkey", "-in", private_key, "-pubout", "-outform", "der"])
-    return base64.b64encode(hashlib.sha256(public_key).digest()).decode()
 
 
 def is_same_color(first, second):
