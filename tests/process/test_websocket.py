@@ -10,8 +10,6 @@ import pytest
 from fleet import create_certificate
 from lab import run_vuora, wait_until
 
-pytestmark = pytest.mark.sanitizer
-
 UPGRADE_REQUEST = (
     b"GET / HTTP/1.1\r\nHost: gateway\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
     b"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n"
@@ -54,6 +52,7 @@ def count_rejections(gateway, cause):
     return float(re.search(rf'rejections_total{{.*reason="{cause}".*}} (.+)', metrics)[1])
 
 
+@pytest.mark.sanitizer
 def test_certificate_is_reloaded_only_once_both_files_are_valid(gateway, certificate, tmp_path):
     old_certificate = tmp_path / "old.crt"
     old_certificate.write_bytes(certificate[0].read_bytes())
@@ -66,6 +65,7 @@ def test_certificate_is_reloaded_only_once_both_files_are_valid(gateway, certifi
             request_upgrade(connection)
 
 
+@pytest.mark.sanitizer
 def test_unauthenticated_peers_are_closed_and_counted(gateway, certificate):
     with open_connection(gateway, certificate[0]) as connection:
         connection.sendall(b"GET / HTTP/1.1\r\nHost: gateway\r\n\r\n")
