@@ -36,6 +36,7 @@ const CAUSE_TEXTS: Readonly<Record<string, StatusText>> = {
     detail: "They have different versions. Reload the page.",
   },
   fleet_full: { title: "The service is full", detail: `No gateway has room for this session. ${RETRYING}` },
+  gateway_busy: { title: "The service is busy", detail: `Many users are connecting at once. ${RETRYING}` },
   gateway_not_ready: { title: "The gateway is starting", detail: RETRYING },
   peer_silent: {
     title: "The desktop does not answer",
