@@ -1,23 +1,36 @@
 find_package(GTest REQUIRED)
 
-# Run as one process each, these suites would take most of a sanitizer run's time, on one core.
-# They must use only the virtual clock, because CI runs them beside the compilers.
-set(sharded_suites lab_simulator core_transport core_session_gateway)
-set(shard_count 16)
+# These take most of a sanitizer run's time. They must use only the virtual clock: CI may run them beside compilers.
+set(simulated_suites lab_simulator core_transport core_session_gateway)
+# Each of these tests of lab_simulator takes longer than a whole shard, so it starts first, in a process of its own.
+set(slow_tests LongSessionTest.* Bottleneck/FaultSeedTest.*/2000000000019 Regression/FaultSeedTest.*/2000097016913)
 
-function(vuora_add_test name program)
-  add_test(NAME ${name} COMMAND ${program} --gtest_brief=1 ${ARGN} WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}")
+function(vuora_add_test name suite)
+  add_test(NAME ${name} WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}"
+           COMMAND "${PROJECT_SOURCE_DIR}/scripts/isolate" ${CMAKE_CROSSCOMPILING_EMULATOR} $<TARGET_FILE:${suite}_test>
+                   --gtest_brief=1 ${ARGN})
+  if(suite IN_LIST simulated_suites)
+    set_property(TEST ${name} PROPERTY LABELS simulated)
+  endif()
 endfunction()
 
-function(vuora_add_test_shards suite)
+# ctest starts the tests with the highest `cost` first.
+function(vuora_add_test_shards suite shard_count cost)
   math(EXPR last_index "${shard_count} - 1")
   foreach(index RANGE ${last_index})
-    vuora_add_test(${suite}.${index} ${suite}_test ${ARGN})
-    set_property(TEST ${suite}.${index} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${shard_count} GTEST_SHARD_INDEX=${index})
-    set_property(TEST ${suite}.${index} PROPERTY LABELS simulated)
-    if(suite STREQUAL "lab_simulator")
-      set_property(TEST ${suite}.${index} PROPERTY COST 1) # The longest tests start first.
-    endif()
+    vuora_add_test(${suite}.${index} ${suite} ${ARGN})
+    set_tests_properties(${suite}.${index} PROPERTIES COST ${cost}
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()
+
+function(vuora_add_simulator_tests)
+  list(JOIN slow_tests ":" slow_filter)
+  vuora_add_test_shards(lab_simulator 16 2 --gtest_filter=-${slow_filter})
+  foreach(filter IN LISTS slow_tests)
+    string(REGEX MATCH "[0-9]+$|^[A-Za-z]+Test" name "${filter}")
+    vuora_add_test(lab_simulator.${name} lab_simulator --gtest_filter=${filter})
+    set_property(TEST lab_simulator.${name} PROPERTY COST 3)
   endforeach()
 endfunction()
 
@@ -35,15 +48,20 @@ foreach(directory IN LISTS test_directories)
   add_executable(${suite}_test EXCLUDE_FROM_ALL ${sources})
   target_include_directories(${suite}_test PRIVATE .)
   target_link_libraries(${suite}_test PRIVATE vuora_${suite} GTest::gmock GTest::gtest_main)
-  if(NOT suite IN_LIST sharded_suites)
-    vuora_add_test(${suite} ${suite}_test)
-  elseif(NOT VUORA_SANITIZERS STREQUAL "thread")
-    vuora_add_test_shards(${suite})
+  if(VUORA_SANITIZERS STREQUAL "thread" AND suite IN_LIST simulated_suites)
+    # Their other tests run the product on one thread, where TSan has nothing to find.
+    if(NOT suite STREQUAL "lab_simulator")
+      continue()
+    endif()
+    vuora_add_test_shards(${suite} 16 2 --gtest_filter=SimulatorTest.*)
   elseif(suite STREQUAL "lab_simulator")
-    # The other tests of the sharded suites run the product on one thread, where TSan has nothing to find.
-    vuora_add_test_shards(${suite} --gtest_filter=SimulatorTest.*)
+    vuora_add_simulator_tests()
+  elseif(suite IN_LIST simulated_suites)
+    vuora_add_test_shards(${suite} 16 0)
+  elseif(suite STREQUAL "gateway_archive")
+    vuora_add_test_shards(${suite} 4 1)
   else()
-    continue()
+    vuora_add_test(${suite} ${suite})
   endif()
   add_dependencies(unit_tests ${suite}_test)
 endforeach()
