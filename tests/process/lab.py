@@ -72,9 +72,9 @@ def wait_until(condition, timeout_s=30):
 
 
 class ScenarioRun:
-    """One `vuora run` process. The scenario names the project's traces as "traces/NAME.csv"."""
+    """One `vuora run` or `vuora simulate` process. The scenario names the project's traces as "traces/NAME.csv"."""
 
-    def __init__(self, directory, text, *arguments):
+    def __init__(self, directory, text, *arguments, subcommand="run"):
         directory.mkdir(parents=True)
         (directory / "traces").symlink_to(PROJECT_ROOT / "data/traces")
         (directory / "scenario.toml").write_text(text)
@@ -82,9 +82,9 @@ class ScenarioRun:
         self.text = text
         self.output = ""
         self.summary = None
-        command = [VUORA_BINARY, "run", directory / "scenario.toml", "--output", self.output_directory, *arguments]
+        command = [VUORA_BINARY, subcommand, directory / "scenario.toml", "--output", self.output_directory]
         self.process = subprocess.Popen(
-            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
+            [*command, *arguments], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
         )
 
     def wait_for_exit(self):

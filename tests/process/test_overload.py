@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from lab import ScenarioRun, wait_until
+from lab import VUORA_BINARY, ScenarioRun, wait_until
 
 pytestmark = pytest.mark.sanitizer
 
@@ -50,17 +50,20 @@ repeat_every_s = 0.7
 repeat_count = 5
 """
 UNTIMED_CLAUSES = ("one_outcome", "frame_order", "checksum", "reference_chain", "ledger_balance")
+# Under TSan, the storm needs four cores. With fewer, all frames of a session can miss their deadline.
+CAN_MEET_DEADLINES = VUORA_BINARY.parent.name != "build-tsan" or len(os.sched_getaffinity(0)) >= 4
 
 
-def check_storm_results(run):
+def check_storm_results(run, can_meet_deadlines=CAN_MEET_DEADLINES):
     """Requires that the gateway shed frames, and that every session still saw correct ones."""
     clauses = {row["clause"]: row for row in run.wait_for_results().summary["clauses"]}
     for name in UNTIMED_CLAUSES:
         assert clauses[name]["judged"] > 0, run.output
         assert clauses[name]["violations"] == 0, run.output
     outcomes = run.read_table("outcomes")
-    assert {row["session_id"] for row in outcomes if row["outcome"] == "shown"} == set(range(12))
     assert any(row["reason"] == "superseded" for row in outcomes)
+    if can_meet_deadlines:
+        assert {row["session_id"] for row in outcomes if row["outcome"] == "shown"} == set(range(12))
 
 
 def find_worker_thread_ids(run):
@@ -72,6 +75,12 @@ def find_worker_thread_ids(run):
                 threads = (process / "task").iterdir()
                 thread_ids += [int(path.name) for path in threads if (path / "comm").read_text() == "vuora-worker\n"]
     return sorted(thread_ids)
+
+
+@pytest.mark.parametrize("events", ["", STALL_EVENTS], ids=["storm", "stalls"])
+def test_every_session_shows_frames_on_the_virtual_clock(tmp_path, events):
+    run = ScenarioRun(tmp_path / "run", STORM_SCENARIO + events, subcommand="simulate")
+    check_storm_results(run, can_meet_deadlines=True)
 
 
 def test_storm_is_shed_across_workers(tmp_path):
@@ -107,4 +116,5 @@ def test_workers_of_a_starved_thread_are_taken_over(tmp_path):
         for row in run.read_table("outcomes")
         if row["outcome"] == "shown" and row["time_ns"] >= 5_000_000_000
     )
-    assert min(shown_counts[session_id] for session_id in range(8)) >= 10  # Of a light session's last 120 frames.
+    if CAN_MEET_DEADLINES:
+        assert min(shown_counts[session_id] for session_id in range(8)) >= 10  # Of a light session's last 120 frames.
