@@ -13,8 +13,8 @@ CLONE_NEWNS = 0x00020000
 CLONE_NEWIPC = 0x08000000
 MIN_CORES_PER_WORKER = 2
 # Gateways scan the first for each other's files. In the others, an X server names its socket and its keymap after the
-# number of its display, which is unique only within its network namespace.
-PRIVATE_DIRECTORIES = (Path("/dev/shm"), Path("/tmp/.X11-unix"), Path("/var/lib/xkb"))
+# number of its display, which is unique only within its network namespace. Each has its usual mode.
+PRIVATE_DIRECTORIES = {Path("/dev/shm"): "1777", Path("/tmp/.X11-unix"): "1777", Path("/var/lib/xkb"): "755"}
 
 
 def select_worker_cores(cores, worker_index, worker_count):
@@ -44,7 +44,8 @@ def enter_test_namespaces():
     run_program("mount", "--make-rprivate", "/")
     run_ip("link set lo up")
     with contextlib.ExitStack() as mounts:
-        for directory in PRIVATE_DIRECTORIES:
-            run_program("mount", "--mkdir=1777", "--types", "tmpfs", "tmpfs", directory)
+        for directory, mode in PRIVATE_DIRECTORIES.items():
+            run_program("mkdir", "--parents", "--mode", mode, directory)  # It stays on the host, so no umask may apply.
+            run_program("mount", "--types", "tmpfs", "tmpfs", directory)
             mounts.callback(run_program, "umount", "--lazy", directory)
         yield
