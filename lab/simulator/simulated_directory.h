@@ -4,22 +4,36 @@
 
 namespace vuora {
 
-/// Stands for etcd with `services = "external"`: running gateways renew leases and poll the list of members.
+/// Stands for what the gateways learn of each other. They exchange their loads directly. The members are static, or
+/// with `services = "external"` those that have renewed a lease in etcd.
 class SimulatedDirectory {
  public:
   SimulatedDirectory(VirtualClock& clock, std::deque<SimulatedGateway>& gateways);
 
-  /// It starts unavailable. Meanwhile each gateway keeps its cached list.
+  /// Call once, when the gateways exist.
+  void start_updates();
+  /// While etcd is unavailable, each gateway keeps its cached list.
   void set_available(bool is_available);
   void wipe_leases();
 
  private:
-  void poll_members();
+  struct Member {
+    Timestamp lease_expiry = Timestamp::min();
+    bool is_listed = true;
+    std::optional<GatewayLoad> load;  // It reaches the other gateways with the next update.
+    Timestamp load_time;
+  };
+
+  void poll_leases();
+  void spread_loads();
+  void publish_fleet();
 
   const VirtualClock& clock_;
   std::deque<SimulatedGateway>& gateways_;
-  std::map<GatewayId, Timestamp> lease_expiries_;
-  VirtualTimer timer_;
+  std::vector<Member> members_;  // By gateway id.
+  std::shared_ptr<const std::vector<FleetEntry>> fleet_;
+  VirtualTimer lease_timer_;
+  VirtualTimer load_timer_;
 };
 
 }  // namespace vuora

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "core/protocol/codec.h"
+
 namespace vuora {
 
-SimulatedEndpoint::SimulatedEndpoint(const SimulatedProcess& process, Workload& workload, Role role,
+SimulatedEndpoint::SimulatedEndpoint(SimulatedProcess& process, Workload& workload, Role role,
                                      const SessionPlan& session)
     : process_(process),
       network_(process.get_context().network),
@@ -33,7 +35,8 @@ void SimulatedEndpoint::handle_packet(const ReceivedPacket& packet) {
       break;
     case PacketKind::stream_open:
       connection->is_connected = true;
-      network_.write_stream(connection->header, StreamContent::hello, view_as_bytes(token_));
+      network_.write_stream(connection->header, StreamContent::hello,
+                            Encoder().encode_message(std::exchange(connection->hello, {})));
       break;
     case PacketKind::stream_data:
       handle_stream_data(*connection, packet);
@@ -41,6 +44,7 @@ void SimulatedEndpoint::handle_packet(const ReceivedPacket& packet) {
     case PacketKind::stream_close: {
       const ConnectionError error =
           connection->is_connected ? ConnectionError::connection_closed : ConnectionError::unreachable;
+      connection->key_time = kNever;
       endpoint_->handle_connection_failed(connection_handle, error, now);
       break;
     }
@@ -48,23 +52,35 @@ void SimulatedEndpoint::handle_packet(const ReceivedPacket& packet) {
   update_timer();
 }
 
-void SimulatedEndpoint::update_timer() { timer_.set_expiry(process_.to_virtual_time(endpoint_->get_next_timeout())); }
+void SimulatedEndpoint::update_timer() { timer_.set_expiry(get_next_timeout()); }
+
+Timestamp SimulatedEndpoint::get_next_timeout() const {
+  Timestamp timeout = process_.to_virtual_time(endpoint_->get_next_timeout());
+  for (const Connection& connection : connections_) timeout = std::min(timeout, connection.key_time);
+  return std::max(timeout, process_.get_context().clock.get_time());
+}
 
 void SimulatedEndpoint::reset_connections() {
   while (!connections_.empty()) close_connection(connections_.back().connection_handle);
 }
 
 void SimulatedEndpoint::open_connection(ConnectionHandle connection_handle, const std::string& address,
-                                        const Token& token, DialRequest /*request*/) {
+                                        const Token& token, DialRequest request) {
   const PacketHeader header{
       .direction = Direction::to_gateway,
       .peer_role = role_,
       .gateway = static_cast<GatewayId>(std::stoul(address)),
       .session_id = session_id_,
       .flow_id = network_.allocate_flow_id(process_.get_context().scenario.sessions[session_id_])};
-  connections_.push_back({.connection_handle = connection_handle, .header = header});
-  token_ = format_token(token);
+  connections_.push_back(
+      {.connection_handle = connection_handle, .header = header, .hello = {format_token(token), request}});
   network_.open_stream(header);
+}
+
+std::optional<ConnectionError> SimulatedEndpoint::get_dial_error(ConnectionHandle connection_handle) const {
+  const Connection* connection = find_connection(connection_handle);
+  if (connection == nullptr || connection->has_opened) return std::nullopt;
+  return connection->is_connected ? ConnectionError::handshake_timeout : ConnectionError::connect_timeout;
 }
 
 void SimulatedEndpoint::close_connection(ConnectionHandle connection_handle) {
@@ -113,7 +129,7 @@ Route SimulatedEndpoint::get_route(bool is_tunnelled) const {
   return {.address = {.ip_version = process_.get_context().scenario.cluster.ip_version}, .is_tunnelled = is_tunnelled};
 }
 
-void SimulatedEndpoint::handle_stream_data(Connection connection, const ReceivedPacket& packet) {
+void SimulatedEndpoint::handle_stream_data(Connection& connection, const ReceivedPacket& packet) {
   const Timestamp now = process_.get_local_time();
   const auto [content, body] = parse_stream_packet(packet.bytes);
   if (content == StreamContent::message) {
@@ -123,17 +139,34 @@ void SimulatedEndpoint::handle_stream_data(Connection connection, const Received
         connection.connection_handle,
         {.bytes = body, .route = get_route(true), .arrival_time = now, .socket_drop_count = packet.socket_drop_count},
         now);
+  } else if (content == StreamContent::refusal) {
+    endpoint_->handle_connection_refused(connection.connection_handle,
+                                         Decoder(body).decode_value<DialRefusal>().value(), now);
   } else {
-    network_.write_stream(connection.header, StreamContent::finished);
-    endpoint_->handle_connection_opened(connection.connection_handle, network_.derive_secrets(connection.header), now);
+    connection.key_time = process_.reserve_handshake_time();
+    finish_due_handshakes();
+  }
+}
+
+void SimulatedEndpoint::finish_due_handshakes() {
+  const auto is_due = [now = process_.get_context().clock.get_time()](const Connection& connection) {
+    return connection.key_time <= now;
+  };
+  for (auto connection = std::ranges::find_if(connections_, is_due); connection != connections_.end();
+       connection = std::ranges::find_if(connections_, is_due)) {
+    connection->key_time = kNever;
+    connection->has_opened = true;
+    network_.write_stream(connection->header, StreamContent::finished);
+    endpoint_->handle_connection_opened(connection->connection_handle, network_.derive_secrets(connection->header),
+                                        process_.get_local_time());
   }
 }
 
 void SimulatedEndpoint::handle_timer() {
   if (process_.is_paused()) return;
+  finish_due_handshakes();
   endpoint_->handle_timeout(process_.get_local_time());
-  timer_.set_expiry(spin_detector_.check_timeout(process_.to_virtual_time(endpoint_->get_next_timeout()),
-                                                 process_.get_context().clock.get_time()));
+  timer_.set_expiry(spin_detector_.check_timeout(get_next_timeout(), process_.get_context().clock.get_time()));
 }
 
 }  // namespace vuora

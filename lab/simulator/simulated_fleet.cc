@@ -10,6 +10,7 @@ SimulatedFleet::SimulatedFleet(const DomainPlan& plan, std::deque<SimulationCont
     const std::size_t index = plan.get_gateway_domain(gateway_id);
     gateways.emplace_back(domains[index], gateway_id, archives[index].get_connector()).start_process(/*wipe=*/false);
   }
+  directory.start_updates();
   directory.set_available(cluster.services == ServiceMode::external);
   for (const auto& [sessions, domain_index] : plan.get_slices()) {
     desktops.emplace_back(domains[domain_index], Role::desktop, desktops.size(), sessions).start_process();

@@ -11,19 +11,24 @@ namespace {
 
 /// Independent of the machine, so that a seed repeats everywhere. Two shards exercise the state that shards share.
 constexpr std::size_t kDefaultShardCount = 2;
+constexpr std::size_t kDefaultCoreCount = 8;
+constexpr double kHandshakeCoreFraction = 0.25;
 constexpr std::size_t kUdpBufferSize = 4'000'000;
 /// The limit that GatewayShard::close_sessions promises.
 constexpr Duration kCloseTimeout = 1s;
 constexpr Duration kShutdownPollInterval = 20ms;
 
 GatewayCoreConfig create_core_config(const ClusterSettings& cluster, GatewayId gateway_id) {
-  return {.gateway_id = gateway_id,
-          .max_sessions = cluster.max_sessions,
-          .shard_count = cluster.thread_count.value_or(
-              std::min(cluster.gateway_core_count.value_or(kDefaultShardCount), kMaxShardCount)),
-          .scheduler = cluster.scheduler,
-          .transport = cluster.transport,
-          .zone = cluster.get_zone_name(gateway_id)};
+  return {
+      .gateway_id = gateway_id,
+      .max_sessions = cluster.max_sessions,
+      .shard_count = cluster.thread_count.value_or(
+          std::min(cluster.gateway_core_count.value_or(kDefaultShardCount), kMaxShardCount)),
+      .scheduler = cluster.scheduler,
+      .transport = cluster.transport,
+      .zone = cluster.get_zone_name(gateway_id),
+      .handshake_budget = {.core_count = kHandshakeCoreFraction *
+                                         static_cast<double>(cluster.gateway_core_count.value_or(kDefaultCoreCount))}};
 }
 
 }  // namespace
@@ -48,12 +53,16 @@ void SimulatedGateway::start_process(bool wipe) {
       LedgerConfig{.gateway_id = config_.gateway_id, .seed = seed, .wake_urgent_task = wake_urgent_task},
       host_.get_slot_region(), host_.get_storage(), connect_archive_, get_ledger_time());
   core_ = std::make_unique<GatewayCore>(config_, host_, ledger_->get_sink(), get_local_time());
-  if (get_context().scenario.cluster.services == ServiceMode::embedded) set_membership(get_context().gateways);
+  if (fleet_) core_->set_membership(*fleet_);
   for (std::size_t index = 0; index < config_.shard_count; ++index) {
     workers_.push_back(std::make_unique<SimulatedWorker>(*this, *core_, config_.gateway_id, index,
                                                          derive_seed("shard", {seed, index})));
   }
   resume_process();
+}
+
+void SimulatedGateway::set_fleet(const std::shared_ptr<const std::vector<FleetEntry>>& fleet) {
+  if (std::exchange(fleet_, fleet) != fleet) core_->set_membership(*fleet);
 }
 
 void SimulatedGateway::kill_process() {
@@ -84,6 +93,13 @@ void SimulatedGateway::wait_for_exit(std::function<void()> handle_exit) {
 
 SimulatedProcess::UdpSocketInfo SimulatedGateway::find_udp_socket(const PacketHeader& header) const {
   return {.socket_id = is_running() ? core_->get_shard_index(header.session_id) : 0, .buffer_size = kUdpBufferSize};
+}
+
+void SimulatedGateway::handle_arrival(const PacketHeader& header) {
+  if (header.kind != PacketKind::stream_open || !is_running()) return;
+  PacketHeader answer = header;
+  answer.direction = Direction::from_gateway;
+  get_context().network.open_stream(answer);
 }
 
 void SimulatedGateway::handle_packet(const ReceivedPacket& packet) {

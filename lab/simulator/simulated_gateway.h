@@ -23,17 +23,15 @@ class SimulatedGateway final : public SimulatedProcess {
 
   [[nodiscard]] bool is_running() const { return core_ != nullptr; }
   [[nodiscard]] GatewayHost& get_host() { return host_; }
-  void set_membership(const std::vector<GatewayAddresses>& gateways) {
-    std::vector<FleetEntry> entries;
-    entries.reserve(gateways.size());
-    for (const GatewayAddresses& addresses : gateways) entries.push_back({.addresses = addresses});
-    core_->set_membership(std::move(entries));
-  }
+  /// The process must be running for these two.
+  void set_fleet(const std::shared_ptr<const std::vector<FleetEntry>>& fleet);
+  [[nodiscard]] GatewayLoad get_coarse_load() const { return core_->get_coarse_load(get_local_time()); }
 
  private:
   enum class Phase : std::uint8_t { serving, draining, closing };
 
   [[nodiscard]] UdpSocketInfo find_udp_socket(const PacketHeader& header) const override;
+  void handle_arrival(const PacketHeader& header) override;
   void handle_packet(const ReceivedPacket& packet) override;
   void restart_timers() override;
 
@@ -46,6 +44,7 @@ class SimulatedGateway final : public SimulatedProcess {
   GatewayCoreConfig config_;
   ArchiveConnector connect_archive_;
   GatewayHost host_;
+  std::shared_ptr<const std::vector<FleetEntry>> fleet_;  // A restarted process has it from its member cache.
   std::uint64_t start_count_ = 0;
   Phase phase_ = Phase::serving;
   Timestamp phase_deadline_;

@@ -18,6 +18,7 @@ SimulatedProcess::SimulatedProcess(SimulationContext& context, std::string_view 
 void SimulatedProcess::receive_packet(const PacketHeader& header, MutableByteView bytes) {
   ReceivedPacket packet{
       .header = header, .bytes = bytes, .arrival_time = get_local_time(), .socket_drop_count = get_drop_count(header)};
+  handle_arrival(header);
   if (!is_paused_) {
     read_packet(packet);
   } else if (header.kind != PacketKind::datagrams || reserve_udp_buffer(header, bytes.size())) {
@@ -32,6 +33,12 @@ void SimulatedProcess::resume_process() {
   buffered_udp_sizes_.clear();
   for (; !buffered_packets_.empty(); buffered_packets_.pop_front()) read_packet(buffered_packets_.front().packet);
   restart_timers();
+}
+
+Timestamp SimulatedProcess::reserve_handshake_time() {
+  const Duration cost = context_.scenario.cluster.gateway_core_count ? kHandshakeCost : 0us;
+  handshake_end_time_ = std::max(handshake_end_time_, context_.clock.get_time()) + cost;
+  return handshake_end_time_;
 }
 
 std::uint32_t SimulatedProcess::get_drop_count(const PacketHeader& header) const {

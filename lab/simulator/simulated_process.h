@@ -38,6 +38,10 @@ class SimulatedProcess {
   /// Reads everything that the sockets hold before any timer fires.
   void resume_process();
 
+  /// Queues one key exchange on the process's one thread, and returns the virtual time of its end. It takes no time
+  /// unless the scenario limits the gateways' cores.
+  [[nodiscard]] Timestamp reserve_handshake_time();
+
   [[nodiscard]] std::uint32_t get_drop_count(const PacketHeader& header) const;
   [[nodiscard]] bool has_buffered_packets() const { return !buffered_packets_.empty(); }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
@@ -57,6 +61,8 @@ class SimulatedProcess {
   SimulatedProcess(SimulationContext& context, std::string_view role_name, std::uint64_t index);
 
   [[nodiscard]] virtual UdpSocketInfo find_udp_socket(const PacketHeader& header) const = 0;
+  /// The kernel's part in receiving a packet, which it plays also while the process is paused.
+  virtual void handle_arrival(const PacketHeader& /*header*/) {}
   virtual void handle_packet(const ReceivedPacket& packet) = 0;
   /// Sets the timers again that expired during a pause.
   virtual void restart_timers() = 0;
@@ -73,6 +79,7 @@ class SimulatedProcess {
   SimulationContext& context_;
   Duration clock_offset_;
   bool is_paused_ = false;
+  Timestamp handshake_end_time_;
   std::deque<BufferedPacket> buffered_packets_;
   std::map<std::uint64_t, std::size_t> buffered_udp_sizes_;  // Both by socket id.
   std::map<std::uint64_t, std::uint32_t> drop_counts_;

@@ -17,6 +17,7 @@ SimulatedWorker::SimulatedWorker(const SimulatedProcess& process, GatewayCore& c
                                  std::size_t shard_index, std::uint64_t seed)
     : process_(process),
       context_(process.get_context()),
+      core_(core),
       gateway_id_(gateway_id),
       timer_(context_.clock, [this] { handle_timer(); }),
       spin_detector_("gateway", gateway_id),
@@ -50,7 +51,6 @@ void SimulatedWorker::read_packet(const ReceivedPacket& packet) {
       PacketHeader& header = streams_[packet.header.flow_id].header;
       header = packet.header;
       header.direction = Direction::from_gateway;
-      context_.network.open_stream(header);
       break;
     }
     case PacketKind::stream_data:
@@ -131,6 +131,19 @@ bool SimulatedWorker::tunnel_burst(const OutgoingBurst& outgoing) {
   return true;
 }
 
+void SimulatedWorker::handle_hello(const PacketHeader& header, ByteView body) {
+  const SimulatedHello hello = Decoder(body).decode_value<SimulatedHello>().value();
+  TokenClaims claims = parse_token(hello.token).value_or(Token{}).claims;
+  if (const std::optional<DialRefusal> refusal = core_.admit_dial(claims, hello.request, process_.get_local_time())) {
+    charge_operation(CpuOperation::refusal, 0);
+    context_.network.write_stream(header, StreamContent::refusal, Encoder().encode_message(*refusal));
+    return;
+  }
+  charge_operation(CpuOperation::handshake, 0);
+  handshakes_[header.flow_id] = std::move(claims);
+  context_.network.write_stream(header, StreamContent::finished);
+}
+
 void SimulatedWorker::handle_stream_data(const ReceivedPacket& packet) {
   const StreamId stream_id = packet.header.flow_id;
   const auto entry = streams_.find(stream_id);
@@ -139,11 +152,12 @@ void SimulatedWorker::handle_stream_data(const ReceivedPacket& packet) {
   const Timestamp now = process_.get_local_time();
   switch (const auto [content, body] = parse_stream_packet(packet.bytes); content) {
     case StreamContent::hello:
-      charge_operation(CpuOperation::handshake, 0);
-      handshakes_[stream_id] = parse_token(view_as_text(body)).value_or(Token{}).claims;
-      context_.network.write_stream(stream.header, StreamContent::finished);
+      handle_hello(stream.header, body);
       break;
+    case StreamContent::refusal:
+      break;  // Only a gateway sends it.
     case StreamContent::finished:
+      charge_operation(CpuOperation::connection, 0);
       stream.is_open = true;
       shard_.handle_stream_opened(stream_id, handshakes_.extract(stream_id).mapped(), context_.cluster_key.secret,
                                   context_.network.derive_secrets(stream.header), now);

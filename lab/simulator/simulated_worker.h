@@ -46,6 +46,7 @@ class SimulatedWorker final : private GatewayIo, private GatewayTracer {
 
   bool send_burst(const OutgoingBurst& outgoing);
   bool tunnel_burst(const OutgoingBurst& outgoing);
+  void handle_hello(const PacketHeader& header, ByteView body);
   void handle_stream_data(const ReceivedPacket& packet);
   void handle_stream_close(StreamId stream_id);
   void read_packet(const ReceivedPacket& packet);
@@ -56,6 +57,7 @@ class SimulatedWorker final : private GatewayIo, private GatewayTracer {
 
   const SimulatedProcess& process_;
   SimulationContext& context_;
+  GatewayCore& core_;
   GatewayId gateway_id_;
   boost::container::flat_map<StreamId, Stream> streams_;  // A stream's id is its flow id.
   std::map<StreamId, TokenClaims> handshakes_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/socket_address.h"
+#include "core/protocol/admission.h"
 #include "core/protocol/aead.h"
 #include "lab/simulator/packet_exchange.h"
 #include "lab/simulator/virtual_clock.h"
@@ -8,8 +9,16 @@
 namespace vuora {
 
 /// The last byte of each packet of a simulated stream. The handshake has the flights of TLS 1.3, and its `hello`
-/// carries the token. Streams are not encrypted; datagrams are.
-VUORA_ENUM(StreamContent, hello, finished, message, datagram);
+/// is answered by `finished` or by a DialRefusal. Streams are not encrypted; datagrams are.
+VUORA_ENUM(StreamContent, hello, finished, message, datagram, refusal);
+
+struct SimulatedHello {
+  std::string token;
+  DialRequest request;
+};
+
+/// The CPU time of a key exchange on each side. A real listener's thread completes about 3,000 a second.
+inline constexpr Duration kHandshakeCost = 300us;
 
 struct StreamPacket {
   StreamContent content = StreamContent::message;

@@ -17,7 +17,11 @@ Duration get_operation_cost(CpuOperation operation) {
     case CpuOperation::burst_send:
       return 9us;
     case CpuOperation::handshake:
-      return 150us;
+      return kHandshakeCost;
+    case CpuOperation::refusal:
+      return 40us;
+    case CpuOperation::connection:
+      return 500us;
     case CpuOperation::stream_write:
       break;
   }
