@@ -4,6 +4,7 @@ time without a picture. Exits with 1 if a case misses its target."""
 
 import argparse
 import math
+import os
 import subprocess
 import sys
 import tempfile
@@ -80,6 +81,7 @@ class Cases:
         self.program = options.program
         self.gateway_count = options.gateway_count
         self.session_count = options.session_count
+        self.thread_count = options.thread_count
         self.directory = directory
 
     def simulate(self, duration_s: float, events: str = "", occupancy: float = OCCUPANCY, keys: str = "") -> FleetRun:
@@ -92,6 +94,7 @@ class Cases:
             f"keyframe_bytes = 18000\nramp_s = {RAMP_S}\n{events}"
         )
         arguments = [self.program, "simulate", self.directory / "scenario.toml", "--output", self.directory / "run"]
+        arguments += ["--threads", str(self.thread_count)]
         with (self.directory / "report.txt").open("w") as report:
             result = subprocess.run(arguments, stdout=report, stderr=subprocess.STDOUT, check=False)
         if result.returncode > 1:
@@ -153,7 +156,7 @@ class Cases:
         return [
             Figure("dials", run.count_dials(FAULT_S)),
             Figure("moves, %", 100 * len(run.list_moved_sessions(FAULT_S)) / self.session_count, 1),
-            Figure("dials from 5 s after the end", run.count_dials(end_s + 5), 0.01),
+            Figure("dials a minute, from 5 s after the end", run.count_dials(end_s + 5) * 30, 1),
         ]
 
     def run_pause(self) -> list[Figure]:
@@ -194,6 +197,7 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=VUORA)
     parser.add_argument("--gateway-count", type=int, default=40)
     parser.add_argument("--session-count", type=int, default=30_000)
+    parser.add_argument("--thread-count", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--output", type=Path, help="keeps the last case's run in this directory")
     options = parser.parse_args()
     if unknown_names := set(options.cases) - set(names):

@@ -129,6 +129,7 @@ COMMAND_SECTIONS = {
     " --run-count $RUN_COUNT",
     "membership": "scripts/setup --no-build test && benchmarks/membership.py --repeat-count $RUN_COUNT",
     "fleet_faults": "scripts/setup --no-build test && benchmarks/fleet_faults/fleet_faults.py",
+    "fleet_simulated": "benchmarks/fleet_simulations.py",
     "commands": "scripts/setup --no-build test && benchmarks/command_times.py --run-count $RUN_COUNT",
     "frame_cost": "benchmarks/frame_cost.py && benchmarks/frame_cost.py --trace call_center",
     "security_cost": "for run in $(seq $RUN_COUNT); do build/benchmarks/security_cost; done",

@@ -31,3 +31,15 @@ So these are open bugs of 779f3ced, which its tests missed by one lucky draw eac
 | **Record each as an expected failure, with its seed unchanged** | Chosen, only where 779f3ced fails the same clause about as often. |
 
 The three tests with thresholds now state what holds over several seeds or sessions, and expect the rest to fail.
+
+## The dial budget
+
+It changes when standbys connect, and the simulator now answers a SYN during a pause. Two listed seeds then passed.
+
+| Scenario | Fails at 779f3ced | Fails with the budget |
+| --- | --- | --- |
+| Fault seed 4019514, `fair_share` | 21 of 48 | 28 of 48 |
+| 4020810, `fair_share` | 16 of 16 | 16 of 16 |
+| 41005832, `fair_share` | 7 of 16 | 7 of 16 |
+| 2000097018553, `gateway_rate` | 2 of 48 | 0 of 48 |
+| Ten sessions while every gateway loses 10% on ingest, `picture_age` | 11 of 16 | 8 of 16 |

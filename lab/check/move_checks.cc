@@ -12,6 +12,10 @@ namespace {
 constexpr WireRate kOverloadedShare = WireRate::from_mbps(4);
 /// A gateway with at least this part of another's degradation is degraded alike.
 constexpr double kAlikeDegradationFraction = 0.75;
+/// A gateway with over this multiple of the mean session count may give sessions to one under the mean.
+constexpr double kMaxSessionCountRatio = 1.1;
+/// Such moves are paced, so an earlier one is a false failover.
+constexpr Duration kMinExcessDuration = 20s;
 /// A session that returns sooner to a gateway that it left by choice moves back and forth.
 constexpr Duration kMinReturnTime = 30s;
 
@@ -34,6 +38,26 @@ bool is_more_loaded(const RunRecords& run, GatewayId source, GatewayId target, D
   const double alike_load = compute_wire_load(run, target, time) * (1 + promise::kShareTolerance);
   return compute_wire_load(run, source, time) > std::max(kMinSaturatedLoad, alike_load) ||
          compute_weight_load(run, source, time) > std::max(1.0, compute_weight_load(run, target, time));
+}
+
+double compute_mean_session_count(const RunRecords& run, Duration time) {
+  double total_count = 0;
+  int running_count = 0;
+  for (GatewayId gateway = 0; gateway < run.gateways.size(); ++gateway) {
+    if (has_fault(run.gateways[gateway].faults, {Action::kill_gateway, Action::drain_gateway}, {time, time})) continue;
+    total_count += run.compute_load(gateway, time).session_count;
+    ++running_count;
+  }
+  return total_count / std::max(running_count, 1);
+}
+
+bool has_excess_sessions(const RunRecords& run, GatewayId gateway, Duration time) {
+  return run.compute_load(gateway, time).session_count > kMaxSessionCountRatio * compute_mean_session_count(run, time);
+}
+
+bool has_more_sessions(const RunRecords& run, GatewayId source, GatewayId target, Duration time) {
+  return has_excess_sessions(run, source, time) &&
+         run.compute_load(target, time).session_count < compute_mean_session_count(run, time);
 }
 
 bool is_more_degraded(const RunRecords& run, GatewayId source, GatewayId target, Duration time) {
@@ -74,10 +98,17 @@ MoveEvidence find_move_cause(const RunRecords& run, const SessionRecords& sessio
   };
   if (has_evidence(is_more_degraded, kMaxGrayDecisionTime)) return MoveEvidence::degraded;
   if (has_evidence(is_more_loaded, promise::kMaxResumeTime)) return MoveEvidence::load;
+  const Duration excess_time = source.interval.end - kMinExcessDuration;
+  if (excess_time > 0s && has_excess_sessions(run, source.gateway, excess_time) &&
+      has_evidence(has_more_sessions, promise::kMaxResumeTime)) {
+    return MoveEvidence::count;
+  }
   return MoveEvidence::none;
 }
 
-bool is_optional(MoveEvidence cause) { return cause == MoveEvidence::degraded || cause == MoveEvidence::load; }
+bool is_optional(MoveEvidence cause) {
+  return cause == MoveEvidence::degraded || cause == MoveEvidence::load || cause == MoveEvidence::count;
+}
 
 Duration find_move_gap(std::span<const Picture> pictures, Duration move_time) {
   const auto next = std::ranges::partition_point(pictures, [&](const Picture& picture) {

@@ -6,6 +6,7 @@
 
 #include "lab/simulator/bottleneck_case.h"
 #include "lab/simulator/case_writer.h"
+#include "lab/simulator/fleet_case.h"
 
 namespace vuora {
 namespace {
@@ -215,6 +216,7 @@ class CaseGenerator : private CaseWriter {
 }  // namespace
 
 FaultCase draw_fault_case(std::uint64_t seed) {
+  if (seed >= kFirstFleetSeed) return draw_fleet_case(seed);
   return seed >= kFirstBottleneckSeed ? draw_bottleneck_case(seed) : CaseGenerator(seed).generate_case();
 }
 

@@ -10,6 +10,8 @@ namespace vuora {
 inline constexpr std::uint64_t kFirstWideSeed = 1'000'000'000;
 /// Seeds from here on draw every kind of access link, gray failures, and slow uplinks and CPUs.
 inline constexpr std::uint64_t kFirstBottleneckSeed = 2'000'000'000'000;
+/// Seeds from here on draw fleets of 5 to 24 gateways, and faults of a zone or of the whole fleet.
+inline constexpr std::uint64_t kFirstFleetSeed = 900'000'000'000'000;
 
 inline constexpr std::string_view kFaultCaseScenarioName = "scenario.toml";
 
@@ -17,6 +19,7 @@ inline constexpr std::string_view kFaultCaseScenarioName = "scenario.toml";
 struct FaultCase {
   std::map<std::string, std::string> files;  // By name: the scenario and its frame traces.
   SimulationOptions options;
+  std::size_t max_dial_count = SIZE_MAX;
 };
 
 [[nodiscard]] FaultCase draw_fault_case(std::uint64_t seed);

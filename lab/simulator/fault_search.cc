@@ -13,7 +13,9 @@
 #include "core/base/error.h"
 #include "lab/check/check.h"
 #include "lab/check/clause.h"
+#include "lab/records/connection_rows.h"
 #include "lab/records/run_directory.h"
+#include "lab/records/table_writer.h"
 #include "lab/simulator/fault_case.h"
 #include "platform/io/file_descriptor.h"
 #include "platform/text/text_file.h"
@@ -27,6 +29,7 @@ namespace fs = std::filesystem;
 constexpr rlim_t kMaxSeedCpuSeconds = 120;
 /// Differs from the exit codes of the sanitizers.
 constexpr int kExitFailuresWritten = 10;
+constexpr std::string_view kDialCountClause = "dial_count";
 
 /// Defers the signals that end the process until its destruction. Child processes inherit the signal mask.
 class DeferredTermination {
@@ -77,7 +80,7 @@ std::string_view find_clause_name(std::string_view failure) {
   for (const Clause clause : kEnumValues<Clause>) {
     if (subject.ends_with(get_enum_name(clause))) return get_enum_name(clause);
   }
-  return "error";
+  return subject == kDialCountClause ? kDialCountClause : "error";
 }
 
 /// Keeps the files that the search did not write.
@@ -125,7 +128,13 @@ std::vector<std::string> run_fault_case(std::uint64_t seed, const fs::path& run_
     for (const auto& [name, text] : fault_case.files) write_text_file(case_directory / name, text);
     simulate_scenario(case_directory / kFaultCaseScenarioName, run_directory, fault_case.options);
     std::ostringstream report;
-    return check_run(run_directory, report).failures;
+    std::vector<std::string> failures = check_run(run_directory, report).failures;
+    if (const std::size_t dial_count = read_table<ConnectionRow>(run_directory).size();
+        dial_count > fault_case.max_dial_count) {
+      failures.push_back(fmt::format("{}: broken by {} dials, where the limit is {}", kDialCountClause, dial_count,
+                                     fault_case.max_dial_count));
+    }
+    return failures;
   } catch (const std::exception& error) {
     return {error.what()};
   }

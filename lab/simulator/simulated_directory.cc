@@ -7,6 +7,8 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kLeaseDuration = 3s;
 /// A load reaches the other gateways after one to two of these.
 constexpr Duration kLoadSpreadInterval = 333ms;
+/// After this silence, the gateways that poll a peer declare its load unknown.
+constexpr Duration kLoadTimeout = 2s;
 
 bool is_responsive(const SimulatedGateway& gateway) { return gateway.is_running() && !gateway.is_paused(); }
 
@@ -38,6 +40,7 @@ void SimulatedDirectory::poll_leases() {
     if (is_responsive(gateways_[gateway_id])) member.lease_expiry = now + kLeaseDuration;
     member.is_listed = member.lease_expiry > now;
   }
+  publish_fleet();
   lease_timer_.set_expiry(now + kPollInterval);
 }
 
@@ -48,7 +51,7 @@ void SimulatedDirectory::spread_loads() {
     if (is_responsive(gateways_[gateway_id])) {
       member.load = gateways_[gateway_id].get_coarse_load();
       member.load_time = clock_.get_time();
-    } else if (clock_.get_time() >= member.load_time + kLeaseDuration) {
+    } else if (clock_.get_time() >= member.load_time + kLoadTimeout) {
       member.load.reset();
     }
   }

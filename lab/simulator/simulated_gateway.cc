@@ -53,7 +53,11 @@ void SimulatedGateway::start_process(bool wipe) {
       LedgerConfig{.gateway_id = config_.gateway_id, .seed = seed, .wake_urgent_task = wake_urgent_task},
       host_.get_slot_region(), host_.get_storage(), connect_archive_, get_ledger_time());
   core_ = std::make_unique<GatewayCore>(config_, host_, ledger_->get_sink(), get_local_time());
-  if (fleet_) core_->set_membership(*fleet_);
+  if (fleet_) {
+    std::vector<FleetEntry> cached_members = *fleet_;
+    for (FleetEntry& entry : cached_members) entry.load.reset();
+    set_fleet(std::make_shared<std::vector<FleetEntry>>(std::move(cached_members)));
+  }
   for (std::size_t index = 0; index < config_.shard_count; ++index) {
     workers_.push_back(std::make_unique<SimulatedWorker>(*this, *core_, config_.gateway_id, index,
                                                          derive_seed("shard", {seed, index})));

@@ -44,7 +44,7 @@ class SimulatedGateway final : public SimulatedProcess {
   GatewayCoreConfig config_;
   ArchiveConnector connect_archive_;
   GatewayHost host_;
-  std::shared_ptr<const std::vector<FleetEntry>> fleet_;  // A restarted process has it from its member cache.
+  std::shared_ptr<const std::vector<FleetEntry>> fleet_;  // A restarted process has its members from a cache.
   std::uint64_t start_count_ = 0;
   Phase phase_ = Phase::serving;
   Timestamp phase_deadline_;

@@ -76,6 +76,11 @@ std::optional<ConnectionError> EndpointDriver::get_dial_error(ConnectionHandle c
   return connection != nullptr ? connection->get_dial_error() : std::nullopt;
 }
 
+bool EndpointDriver::is_dial_queued(ConnectionHandle connection_handle) const {
+  return EndpointIo::is_dial_queued(connection_handle) &&
+         !find_connection(connection_handle)->suspects_mtu_black_hole();
+}
+
 std::size_t EndpointDriver::get_unsent_size(ConnectionHandle connection_handle) const {
   const SocketConnection* connection = find_connection(connection_handle);
   return connection != nullptr ? connection->get_unsent_size() : 0;

@@ -29,6 +29,7 @@ class EndpointDriver final : public EndpointIo, public ConnectionOwner {
   void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
                        DialRequest request) override;
   void prefetch_addresses(std::span<const std::string> addresses) override;
+  [[nodiscard]] bool is_dial_queued(ConnectionHandle connection_handle) const override;
   void close_connection(ConnectionHandle connection_handle) override;
   void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
   [[nodiscard]] std::optional<ConnectionError> get_dial_error(ConnectionHandle connection_handle) const override;

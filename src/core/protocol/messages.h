@@ -48,13 +48,44 @@ struct GatewayAddresses {
   GatewayId gateway_id = 0;
   std::string desktop_address;  // host:port, TCP.
   std::string client_address;   // host:port, TCP and UDP.
+  std::string zone;             // Empty if the gateway has none.
 
   bool operator==(const GatewayAddresses&) const = default;
 };
 
-/// The fleet, sent after Welcome and on each change. A client's copy has no desktop addresses.
+/// The session's top-ranked gateways, sent after Welcome and whenever they change. A client's copy has no desktop
+/// addresses.
 struct Membership {
   std::uint64_t digest = 0;
+  std::vector<GatewayAddresses> gateways;
+};
+
+/// What a desktop looks for.
+///   standby         an `available` gateway near the top of its ranking
+///   slot            any gateway with a free slot
+///   healthy_slot    an `available` one
+///   fewer_sessions  one of those with the fewest sessions
+///   future_slot     as `slot`, but the desktop has no client yet, and only reports whether there is one
+VUORA_ENUM(ReferralNeed, standby, slot, healthy_slot, fewer_sessions, future_slot);
+
+/// A desktop asks which gateways to dial, because those that it has tried cannot take the session.
+struct ReferralRequest {
+  static constexpr std::size_t kMaxExcludedCount = 48;
+
+  ReferralNeed need = ReferralNeed::slot;
+  std::string avoided_zone;  // That of the primary, which may have failed as a whole.
+  std::vector<GatewayId> excluded_ids;
+};
+
+/// A client asks for the addresses of gateways that its desktop has named, and that its Membership lacks.
+struct AddressRequest {
+  static constexpr std::size_t kMaxGatewayCount = 16;
+
+  std::vector<GatewayId> gateway_ids;
+};
+
+/// The answer to either request. It is empty if no gateway qualifies, or if the free slots are promised to others.
+struct Referral {
   std::vector<GatewayAddresses> gateways;
 };
 
@@ -152,9 +183,9 @@ struct MoveRequest {
 /// A desktop acts on a balancing MoveRequest for this long, and asks each gateway once in that time.
 inline constexpr Duration kDestinationSearchTimeout = 2s;
 
-/// Returns whether a move for `cause` is made only for a larger share of an uplink.
+/// Returns whether a move for `cause` is made only to even out the gateways' loads.
 [[nodiscard]] constexpr bool is_balancing_move(MoveCause cause) {
-  return cause == MoveCause::overload || cause == MoveCause::rebalance;
+  return cause == MoveCause::overload || cause == MoveCause::rebalance || cause == MoveCause::count;
 }
 
 /// Asks a standby to keep a session slot for a planned move, while the primary still streams.
@@ -229,12 +260,12 @@ struct FinalCheckpoint {
   GatewayRecord record;
 };
 
-using DesktopToGateway =
-    MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat, FrameHeader, CursorUpdate,
-                   LossNotice, Activate, DetachClient, ReservationRequest, FrameOffer, DeferredMessage>;
+using DesktopToGateway = MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat,
+                                        FrameHeader, CursorUpdate, LossNotice, Activate, DetachClient,
+                                        ReservationRequest, FrameOffer, DeferredMessage, ReferralRequest>;
 using GatewayToDesktop = MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate,
                                         FinalCheckpoint, KeyframeGrant, LossNotice, MoveRequest, HelloRequest,
-                                        ResumptionToken, ReservationAnswer, FrameRequest, RenewalRequest>;
+                                        ResumptionToken, ReservationAnswer, FrameRequest, RenewalRequest, Referral>;
 
 // Client and gateway.
 
@@ -275,11 +306,11 @@ struct CheckpointReceipt {
   std::int64_t sent_count = 0;
 };
 
-using ClientToGateway =
-    MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, ClientRecord, CheckpointReceipt>;
+using ClientToGateway = MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, ClientRecord,
+                                       CheckpointReceipt, AddressRequest>;
 /// Loss notices use the stream only before Close, for the frames that the client has not acknowledged.
 using GatewayToClient = MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice, HelloRequest,
-                                       SignedCheckpoint, ResumptionToken, RenewalRequest>;
+                                       SignedCheckpoint, ResumptionToken, RenewalRequest, Referral>;
 using ClientDatagramMessage = MessageVariant<ClientStatus, PeerMessage, ClientRecord>;
 using GatewayDatagramMessage = MessageVariant<ClientEcho, PeerMessage, CursorUpdate, LossNotice, LossProbe>;
 

@@ -40,7 +40,7 @@ VUORA_ENUM(LossReason, reference_lost, deadline_expired, shed, superseded, late,
 
 /// Why the desktop raised the epoch.
 VUORA_ENUM(MoveCause, session_start, connection_closed, gateway_silent, client_report, drain, overload, client_changed,
-           desktop_restarted, client_disconnected, gateway_degraded, rebalance);
+           desktop_restarted, client_disconnected, gateway_degraded, rebalance, count);
 
 /// Why a connection was closed or refused.
 VUORA_ENUM(CloseReason, session_closed, session_ended, session_revoked, token_expired, key_retired, replaced,

@@ -100,6 +100,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       handovers_.save_open_record(*checkpoint);
       connection.handle_checkpoint(*checkpoint);
     }
+    if (const auto* referral = std::get_if<Referral>(&message))
+      connections_.get_ranking().add_referral(referral->gateways, now);
     // The stream may overtake the datagrams of a frame that is merely unacknowledged.
     const auto* notice = std::get_if<LossNotice>(&message);
     if (notice == nullptr) return;
@@ -276,9 +278,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (epoch_ > 0 && !has_working_primary())
       send_heartbeat(connection, now);  // A restarted desktop awaits the report.
     const bool was_fleet_full = std::exchange(is_fleet_full_, state.is_fleet_full);
-    if (primary_ != nullptr) return;
-    if (is_fleet_full_) report_state(SessionState::refused, kFleetFullCause, now);
-    if (was_fleet_full && !is_fleet_full_) report_state(SessionState::connecting, "", now);
+    if (is_fleet_full_ && !has_working_primary()) report_state(SessionState::refused, kFleetFullCause, now);
+    if (was_fleet_full && !is_fleet_full_ && !refuse_mismatched_desktop(now)) {
+      report_state(primary_ != nullptr ? SessionState::active : SessionState::connecting, "", now);
+    }
   }
 
   void handle_late_message(const PeerMessage& peer_message, Timestamp now) override {
@@ -475,7 +478,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     has_final_notices_ = connection.get_received_close_reason() == CloseReason::replaced;
     primary_ = nullptr;
     sequencer_.end_epoch();
-    report_state(SessionState::connecting, connection.explain_end(), now);
+    report_state(is_fleet_full_ ? SessionState::refused : SessionState::connecting,
+                 is_fleet_full_ ? kFleetFullCause : connection.explain_end(), now);
   }
 
   void update_connections(Timestamp now) override {

@@ -116,6 +116,7 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   /// Keeps and acknowledges a copy of the gateway's record.
   void handle_checkpoint(const SignedCheckpoint& checkpoint);
   [[nodiscard]] std::optional<SignedCheckpoint> take_checkpoint() { return std::exchange(checkpoint_, std::nullopt); }
+  void send_address_request(const AddressRequest& request) { send_record(ClientToGateway{request}); }
   void send_reliable_message(const ClientToDesktop& message);
   /// Writes the record to a stream that may have failed, because only a write reveals that. Call for each new record.
   void probe_stream(Timestamp now);

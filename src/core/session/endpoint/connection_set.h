@@ -5,6 +5,7 @@
 #include <boost/iterator/indirect_iterator.hpp>
 #include <functional>
 
+#include "core/session/endpoint/dial_policy.h"
 #include "core/session/endpoint/gateway_connection.h"
 
 namespace vuora {
@@ -19,21 +20,40 @@ inline constexpr int kSetupRoundTripCount = 4;
 /// A new session repeats no dial for this long, which spares a gateway the handshakes at a shift start.
 inline constexpr Duration kFirstDialRepeatDelay = 1500ms;
 
+/// From this long after its start, a search for the other end also walks through the rest of the ranking.
+inline constexpr Duration kWalkDelay = 4s;
+
+/// What a connection is worth to a search. After an `unsuitable` gateway, which answers but cannot take the session, a
+/// search dials only those that a gateway has referred it to.
+enum class Viability : std::uint8_t { viable, unreachable, unsuitable };
+
+struct SearchPlan {
+  std::size_t required_count = 0;
+  DialPolicy::Payer payer = DialPolicy::Payer::needed;
+  bool may_dial = true;
+  std::string_view avoided_zone;  // Its gateways count only if several others have failed, or by a referral.
+};
+
+struct SearchResult {
+  std::size_t viable_count = 0;
+  bool has_met_unsuitable = false;  // Never set in a small fleet.
+};
+
 /// One endpoint's connections, at most one open connection for each gateway. It dials them in the order of the ranking.
 template <std::derived_from<GatewayConnection> Connection>
 class ConnectionSet {
  public:
-  /// Bounds a search through a large fleet that is full or unreachable.
-  static constexpr std::size_t kMaxSearchWidth = 16;
+  /// Bounds a search through gateways that do not answer.
+  static constexpr std::size_t kMaxSearchWidth = 10;
   /// A search leaves room for a gateway that it has skipped during a back-off, or that the other end has chosen.
-  static constexpr std::size_t kMaxConnectionCount = kMaxSearchWidth + 2;
+  static constexpr std::size_t kMaxConnectionCount = kMaxSearchWidth + 4;
 
   /// `io` and `token` must outlive the set.
   ConnectionSet(const EndpointConfig& config, EndpointIo& io, const Token& token)
       : io_(io),
         token_(token),
         local_clock_(config.read_clock_slew),
-        ranking_(config, Connection::kRole),
+        policy_(config, Connection::kRole),
         record_dial_(config.record_dial) {}
 
   [[nodiscard]] auto begin() const { return boost::make_indirect_iterator(connections_.begin()); }
@@ -41,16 +61,30 @@ class ConnectionSet {
   [[nodiscard]] bool is_empty() const { return connections_.empty(); }
   /// Returns the minimum to the gateway that echoed last.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
-  [[nodiscard]] GatewayRanking& get_ranking() { return ranking_; }
+  [[nodiscard]] GatewayRanking& get_ranking() { return policy_.get_ranking(); }
+  [[nodiscard]] const DialPolicy& get_policy() const { return policy_; }
 
-  /// Applies to the dials that follow.
-  void set_purpose(DialPurpose purpose) { purpose_ = purpose; }
+  /// Call before each round of dials.
+  void update_situation(DialPurpose purpose, const Connection* primary, Timestamp now) {
+    const auto is_spare = [primary](const Connection& connection) {
+      return &connection != primary && connection.is_responsive();
+    };
+    const auto is_queued = [this](const Connection& connection) {
+      return !connection.has_opened() && io_.is_dial_queued(connection.get_parameters().id);
+    };
+    policy_.set_situation({.purpose = purpose,
+                           .queued_dial_count = static_cast<std::size_t>(std::count_if(begin(), end(), is_queued)),
+                           .has_answering_gateway = find_connection(&Connection::is_responsive) != nullptr,
+                           .has_spare_gateway = find_connection(is_spare) != nullptr &&
+                                                find_connection(&Connection::reaches_peer) != nullptr},
+                          now);
+  }
 
-  /// Replaces the fleet, and resolves its host names, so that a failover does not wait for DNS.
-  void set_gateways(std::span<const GatewayAddresses> gateways) {
-    ranking_.set_gateways(gateways);
+  /// Replaces the ranking, and resolves its host names, so that a failover does not wait for DNS.
+  void set_gateways(std::span<const GatewayAddresses> gateways, Timestamp now) {
+    get_ranking().set_gateways(gateways, now);
     std::vector<std::string> addresses;
-    for (const GatewayRanking::Entry& entry : ranking_.get_entries()) addresses.push_back(entry.target.address);
+    for (const GatewayRanking::Entry& entry : get_ranking().get_entries()) addresses.push_back(entry.target.address);
     io_.prefetch_addresses(addresses);
   }
 
@@ -70,37 +104,85 @@ class ConnectionSet {
     return slow != nullptr ? io_.get_dial_error(slow->get_parameters().id) : std::nullopt;
   }
 
-  /// Marks the connection to `gateway_id` as needed, and dials it if there is none and its back-off has passed.
-  void require_gateway(GatewayId gateway_id, Timestamp now) {
-    for (const GatewayRanking::Entry& entry : ranking_.get_entries()) {
-      if (entry.target.gateway_id != gateway_id) continue;
-      if (Connection* connection = find_or_dial_connection(entry, now)) connection->mark_needed(now);
-      return;
+  /// Marks the connection to `gateway_id` as needed, and dials it if there is none and the policy permits. Returns
+  /// false if its address is unknown.
+  bool require_gateway(GatewayId gateway_id, DialPolicy::Payer payer, Timestamp now) {
+    Connection* connection = find_gateway({.gateway_id = gateway_id});
+    if (connection == nullptr) {
+      GatewayRanking::Entry* entry = get_ranking().find_entry({.gateway_id = gateway_id});
+      if (entry == nullptr) return false;
+      connection = dial_if_permitted(*entry, payer, now);
     }
+    if (connection != nullptr) connection->mark_needed(now);
+    return true;
   }
 
-  /// Dials down the ranking until `required_count` connections other than `primary` satisfy `is_viable`, which is
-  /// called in rank order, and marks them as needed.
-  void require_ranked_connections(std::size_t required_count, const Connection* primary,
-                                  std::predicate<Connection&> auto is_viable, Timestamp now) {
+  /// Dials down the ranking until `plan.required_count` connections other than `primary` are viable by
+  /// `judge_connection`, which is called in rank order, and marks them as needed.
+  SearchResult search_ranking(const SearchPlan& plan, const Connection* primary,
+                              std::invocable<Connection&> auto judge_connection, Timestamp now) {
+    SearchResult result;
     std::size_t unviable_count = 0;
-    for (const GatewayRanking::Entry& entry : ranking_.get_entries()) {
-      if (required_count == 0 || count_needed_connections(now) >= kMaxSearchWidth) return;
-      Connection* connection = find_or_dial_connection(entry, now);
-      if (connection == nullptr || connection == primary || connection->is_closing()) continue;
-      if (is_viable(*connection)) {
-        --required_count;
-      } else if (connection->is_established() && ++unviable_count > kMaxUnviableConnectionCount) {
+    std::size_t failed_count = 0;
+    for (GatewayRanking::Entry& entry : get_ranking().get_entries()) {
+      if (result.viable_count == plan.required_count || count_needed_connections(now) >= kMaxSearchWidth) break;
+      Connection* connection = find_gateway(entry.target);
+      const bool is_referred = entry.referral_time > now - kReadyTimeout || entry.invited_time;
+      if (is_same_zone(entry.zone, plan.avoided_zone) && failed_count < kMaxFailedOtherZoneCount && !is_referred &&
+          !(connection != nullptr && result.has_met_unsuitable)) {
         continue;
+      }
+      if (connection == nullptr && plan.may_dial && (is_referred || !result.has_met_unsuitable)) {
+        const bool is_rationed = is_referred && plan.payer == DialPolicy::Payer::needed;
+        connection = dial_if_permitted(entry, is_rationed ? DialPolicy::Payer::prepaid : plan.payer, now);
+      }
+      if (connection == nullptr && entry.invited_time) ++result.viable_count;
+      if (entry.consecutive_failure_count > 0) ++failed_count;
+      if (connection == nullptr || connection == primary || connection->is_closing()) continue;
+      const Viability viability = judge_connection(*connection);
+      if (viability == Viability::viable) {
+        ++result.viable_count;
+      } else if (!policy_.is_fleet_small()) {
+        result.has_met_unsuitable |= viability == Viability::unsuitable;
+        if (connection->is_established() && ++unviable_count > kMaxUnviableConnectionCount) {
+          connection->mark_rejected();
+          continue;
+        }
       }
       connection->mark_needed(now);
     }
+    return result;
+  }
+
+  /// Keeps one more connection, and moves it to the gateway that was dialled longest ago once in each `interval`. So an
+  /// end finds the other one if that reaches none of the top-ranked gateways.
+  void walk_ranking(Duration interval, Timestamp now) {
+    if (policy_.is_fleet_small()) return;
+    if (walk_time_ <= now - interval) {
+      GatewayRanking::Entry* next = nullptr;
+      for (GatewayRanking::Entry& entry : get_ranking().get_entries()) {
+        if (!entry.is_member || find_gateway(entry.target) != nullptr) continue;
+        if (next == nullptr || entry.dial_time < next->dial_time) next = &entry;
+      }
+      if (next != nullptr) get_ranking().clear_failures(next->target, now);
+      if (next != nullptr && !policy_.is_fleet_unresponsive() &&
+          dial_if_permitted(*next, DialPolicy::Payer::prepaid, now) != nullptr) {
+        walk_time_ = now;
+        walk_target_ = next->target;
+      }
+    }
+    if (Connection* connection = find_gateway(walk_target_)) connection->mark_needed(now);
+  }
+
+  /// Returns the interval of a walk in a search that has lasted `duration`. Most such ends just wait for their user.
+  [[nodiscard]] static Duration compute_walk_interval(Duration duration) {
+    return std::clamp<Duration>(duration / 8, 1s, 45s);
   }
 
   /// Repeats each slow dial in parallel, because TCP repeats a lost SYN only after 1 s, and again after 3 s. A stalled
-  /// stream is dialled again for the same reason. The first connection continues, so a gateway that is merely busy
-  /// loses no work.
+  /// stream is dialled again for the same reason. A dial that waits in a busy gateway is not repeated.
   void repeat_slow_dials(Timestamp now) {
+    if (policy_.is_fleet_restarting()) return;
     for (std::size_t index = 0; index < connections_.size() && connections_.size() < kMaxRepeatingConnectionCount;
          ++index) {
       const ConnectionParameters& slow = connections_[index]->get_parameters();
@@ -110,11 +192,12 @@ class ConnectionSet {
       }
       const Duration interval = get_dial_repeat_interval(attempts.size());
       const auto is_overdue = [&](const Connection* connection) {
-        const bool is_pending =
-            connection->has_opened() ? is_stream_stalled(*connection, now) : !connection->is_closing();
+        const bool is_pending = connection->has_opened()
+                                    ? is_stream_stalled(*connection, now)
+                                    : !connection->is_closing() && !io_.is_dial_queued(connection->get_parameters().id);
         return is_pending && now - connection->get_parameters().dial_time >= interval;
       };
-      if (!std::ranges::all_of(attempts, is_overdue) || ranking_.is_backing_off(slow.target, now)) continue;
+      if (!std::ranges::all_of(attempts, is_overdue) || get_ranking().is_backing_off(slow.target, now)) continue;
       // The two oldest attempts stay, because a handshake on a slow path outlasts several intervals.
       if (attempts.size() == kMaxParallelDialCount) attempts[2]->set_finished();
       dial_connection(slow.target, slow.is_retry, now);
@@ -153,6 +236,32 @@ class ConnectionSet {
     const bool has_predecessor = find_gateway(opened.get_parameters().target)->may_recover(now);
     opened.mark_opened(has_predecessor ? now + kReplacementDelay : now);
     record_result(opened, DialOutcome::opened);
+    policy_.record_handshake(now);
+  }
+
+  /// Finishes `refused`, whose gateway has answered with `refusal`.
+  void handle_refusal(Connection& refused, const DialRefusal& refusal, Timestamp now) {
+    const bool is_redirect = refusal.reason == RefusalReason::redirect;
+    record_result(refused, is_redirect ? DialOutcome::redirected : DialOutcome::busy);
+    record_answer(refused, now);
+    refused.mark_stream_failed();
+    if (!is_redirect) {
+      policy_.record_busy_gateway(refused.get_parameters().target, refusal.retry_delay, now);
+    } else if (refusal.gateways.empty()) {
+      record_failure(refused);
+    } else if (get_ranking().get_known_count() == 0) {
+      set_gateways(refusal.gateways, now);
+    }
+  }
+
+  /// Call when the stream of `connection` has failed, before the connection learns of it.
+  void record_stream_failure(Connection& connection, ConnectionError error, Timestamp now) {
+    record_result(connection, DialOutcome::failed);
+    if (connection.is_closing()) return;
+    record_failure(connection);
+    if (error == ConnectionError::unreachable || error == ConnectionError::connection_closed) {
+      policy_.record_reset(connection.get_parameters().target, now);
+    }
   }
 
   /// Does nothing if the dial of `connection` already has a result.
@@ -175,7 +284,11 @@ class ConnectionSet {
   /// Returns whether the echo is newer than every earlier one on `connection`.
   bool handle_echo(Connection& connection, const ClockOffset::Sample& sample, Timestamp now) {
     const bool was_silent = connection.get_echoes().is_silent();
-    if (!connection.get_echoes().has_echoed()) connection.set_link_state(link_state_);
+    if (!connection.get_echoes().has_echoed()) {
+      connection.set_link_state(link_state_);
+      if (auto* entry = get_ranking().find_entry(connection.get_parameters().target))
+        entry->consecutive_failure_count = 0;
+    }
     if (!connection.handle_echo(sample, now)) return false;
     if (was_silent && !connection.get_echoes().is_silent()) cancel_parallel_dials(connection);
     record_answer(connection, now);
@@ -200,7 +313,7 @@ class ConnectionSet {
 
   /// Cancels every back-off and every stalled dial, because a gateway may have returned since it was last dialled.
   void restart_search(Timestamp now) {
-    ranking_.cancel_backoff();
+    get_ranking().cancel_backoff();
     for (Connection& connection : *this) {
       const ConnectionParameters& parameters = connection.get_parameters();
       const bool is_stalled = now - parameters.dial_time >= (parameters.is_retry ? kUrgentReadyTimeout : kReadyTimeout);
@@ -212,9 +325,9 @@ class ConnectionSet {
     // A long path needs most of promise 5's 2 s for the set-up, so its back-off does not grow.
     const ConnectionParameters& parameters = connection.get_parameters();
     if (round_trip_ > kLongRoundTrip && find_connection(&Connection::is_responsive) == nullptr) {
-      ranking_.clear_failures(parameters.target, parameters.dial_time);
+      get_ranking().clear_failures(parameters.target, parameters.dial_time);
     }
-    ranking_.record_failure(parameters.target, parameters.dial_time);
+    get_ranking().record_failure(parameters.target, parameters.dial_time);
   }
 
   /// Closes the connections other than `primary` that have failed or are no longer needed.
@@ -225,20 +338,22 @@ class ConnectionSet {
       } else if (connection.is_established() && connection.get_echoes().has_failed()) {
         record_failure(connection);
         connection.start_close(CloseReason::standby_released, now);
-      } else if (!connection.is_closing() &&
-                 now - find_gateway(connection.get_parameters().target)->get_needed_time() >= kReleaseDelay) {
-        // The first is usually the seed's, which a slow start releases just before it would become the standby.
-        const Duration backoff = std::exchange(has_released_standby_, true) ? kReleasedBackoff : Duration{};
-        ranking_.clear_failures(connection.get_parameters().target, now + backoff);
-        connection.start_close(CloseReason::standby_released, now);
+      } else if (!connection.is_closing()) {
+        release_if_unneeded(connection, now);
       }
     }
   }
 
-  /// Sets the heartbeat interval of each connection, and returns whether any is probed. A closing session probes all.
+  /// Sets the heartbeat interval of each connection, and returns whether any is probed at the full rate. A closing
+  /// session probes all.
   bool update_heartbeat_intervals(const Connection* primary, bool is_closing, Timestamp now) {
     const auto needs_probes = [now](const Connection& connection) { return connection.needs_probes(now); };
     const bool is_probing = is_closing || find_connection(needs_probes) != nullptr;
+    if (!is_probing) probe_start_time_ = now;
+    const Duration probe_duration = now - probe_start_time_;
+    const bool is_relaxed = !is_closing && !policy_.is_fleet_small() && probe_duration >= kFullProbingDuration &&
+                            probe_duration % kProbingPeriod >= kProbingPeriod / 4;
+    const Duration probe_interval = is_relaxed ? kRelaxedProbeInterval : kProbeHeartbeatInterval;
     const bool has_working_primary = primary != nullptr && primary->reaches_peer();
     const bool is_probing_all = is_probing && (is_closing || !has_working_primary || needs_probes(*primary));
     const bool has_overdue_echo = is_probing && find_connection(&Connection::is_overdue) != nullptr;
@@ -248,9 +363,10 @@ class ConnectionSet {
       if (has_overdue_echo) interval = kReferenceHeartbeatInterval;
       if (has_working_primary && &connection != primary) interval = kStandbyHeartbeatInterval;
       const bool is_probed = is_probing_all || connection.is_overdue() || !connection.get_echoes().has_echoed();
-      connection.set_heartbeat_interval(is_probed ? kProbeHeartbeatInterval : interval);
+      connection.set_heartbeat_interval(is_probed ? probe_interval : interval);
+      connection.set_probe_interval(probe_interval);
     }
-    return is_probing;
+    return is_probing && !is_relaxed;
   }
 
   void erase_finished_connections() {
@@ -263,12 +379,24 @@ class ConnectionSet {
   static constexpr std::size_t kMaxUnviableConnectionCount = 2;
   // While a standby's echo is overdue, the primary's echoes at this interval show that the endpoint's own link works.
   static constexpr Duration kReferenceHeartbeatInterval = 125ms;
+  // Trouble that outlasts promise 5's 3 s may be a lack of CPU time, which probes worsen. They then have their full
+  // rate only for the first quarter of each period, which suffices for the test of a stream.
+  static constexpr Duration kFullProbingDuration = 4s;
+  static constexpr Duration kProbingPeriod = 4s;
+  // Under the gap in other gateways' echoes that EchoMonitor takes for an outage of the endpoint.
+  static constexpr Duration kRelaxedProbeInterval = 180ms;
   // Keeps a connection through a brief disagreement between the two ends.
   static constexpr Duration kReleaseDelay = 1s;
   // Limits the handshakes that a session costs a full fleet.
   static constexpr Duration kReleasedBackoff = 10s;
+  // While it has another standby, an end tries each gateway that it has rejected at most this often.
+  static constexpr Duration kRejectedBackoff = 10min;
+  // This many failures make it likely that only the primary's zone is left.
+  static constexpr std::size_t kMaxFailedOtherZoneCount = 3;
   // The two round trips of a handshake on a long path. It doubles after the first repetition.
   static constexpr Duration kDialRepeatInterval = 300ms;
+  // While the ends are in contact at another gateway, a silent one has probably failed.
+  static constexpr Duration kSlowDialRepeatInterval = 3s;
   // A handshake within a data center that takes this long has lost a segment.
   static constexpr Duration kRedialInterval = 100ms;
   // For one gateway, which admits eight streams of a session.
@@ -283,6 +411,7 @@ class ConnectionSet {
   static constexpr std::size_t kMaxRepeatingConnectionCount = 8;
 
   [[nodiscard]] Duration get_dial_repeat_interval(std::size_t attempt_count) const {
+    if (attempt_count > 1 && policy_.has_spare_in_large_fleet()) return kSlowDialRepeatInterval;
     if (round_trip_ <= kLongRoundTrip) return attempt_count == 1 ? kDialRepeatInterval : 2 * kDialRepeatInterval;
     // A long path leaves no time to notice that a handshake has lost a segment, so two run at once.
     return attempt_count == 1 ? kProbeHeartbeatInterval : std::max(kDialRepeatInterval, round_trip_);
@@ -310,27 +439,55 @@ class ConnectionSet {
         [&](const Connection& connection) { return connection.get_parameters().target.is_same_gateway(target); });
   }
 
-  Connection* find_or_dial_connection(const GatewayRanking::Entry& entry, Timestamp now) {
-    if (Connection* connection = find_gateway(entry.target)) return connection;
-    if (now < entry.retry_time || connections_.size() >= kMaxConnectionCount) return nullptr;
+  void release_if_unneeded(Connection& connection, Timestamp now) {
+    const ConnectionParameters& parameters = connection.get_parameters();
+    const Duration unneeded_duration = now - find_gateway(parameters.target)->get_needed_time();
+    if (unneeded_duration < kReleaseDelay) {
+      // When a stalled fleet runs again, it is spared the dials that its stall caused.
+      const bool is_obsolete =
+          parameters.purpose == DialPurpose::resume && policy_.get_purpose() == DialPurpose::standby;
+      if (is_obsolete && !connection.has_opened() && unneeded_duration > 0ns && !policy_.is_fleet_small())
+        connection.set_finished();
+      return;
+    }
+    // The first is usually the seed's, which a slow start releases just before it would become the standby.
+    const Duration backoff = std::exchange(has_released_standby_, true) ? kReleasedBackoff : Duration{};
+    get_ranking().clear_failures(parameters.target, now + backoff);
+    GatewayRanking::Entry* entry = get_ranking().find_entry(parameters.target);
+    if (entry != nullptr && connection.is_rejected()) {
+      entry->rejection_time = now;
+      entry->relaxed_retry_time = now + kRejectedBackoff;
+    }
+    connection.start_close(CloseReason::standby_released, now);
+  }
+
+  Connection* dial_if_permitted(GatewayRanking::Entry& entry, DialPolicy::Payer payer, Timestamp now) {
+    if (connections_.size() >= kMaxConnectionCount || !policy_.permits_dial(entry, payer, now)) return nullptr;
     if (!entry.target.gateway_id && find_connection(&Connection::is_established) != nullptr) return nullptr;
-    if (!entry.is_member && find_connection(&Connection::is_responsive) != nullptr) return nullptr;
+    if (!entry.is_member && payer != DialPolicy::Payer::prepaid &&
+        find_connection(&Connection::is_responsive) != nullptr)
+      return nullptr;
+    policy_.record_dial(entry, payer, now);
     return dial_connection(entry.target, entry.failure_count > 0, now);
   }
 
   Connection* dial_connection(const DialTarget& target, bool is_retry, Timestamp now) {
-    io_.open_connection(++last_connection_handle_, target.address, token_, {.purpose = purpose_});
+    const DialRequest request{.purpose = policy_.get_purpose(),
+                              .accepts_redirect = get_ranking().get_known_count() == 0 && !target.gateway_id};
+    io_.open_connection(++last_connection_handle_, target.address, token_, request);
     connections_.push_back(std::make_unique<Connection>(
-        ConnectionParameters{io_, local_clock_, last_connection_handle_, target, is_retry, now, purpose_}));
+        ConnectionParameters{io_, local_clock_, last_connection_handle_, target, is_retry, now, request.purpose}));
     return connections_.back().get();
   }
 
   EndpointIo& io_;
   const Token& token_;
   UnslewedClock local_clock_;
-  GatewayRanking ranking_;
+  DialPolicy policy_;
   std::function<void(const DialRecord&)> record_dial_;
-  DialPurpose purpose_ = DialPurpose::login;
+  Timestamp probe_start_time_;
+  DialTarget walk_target_;
+  Timestamp walk_time_ = Timestamp::min();
   std::vector<std::unique_ptr<Connection>> connections_;
   ConnectionHandle last_connection_handle_ = 0;
   Duration round_trip_{};

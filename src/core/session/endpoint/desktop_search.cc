@@ -8,9 +8,12 @@ namespace {
 
 // A desktop that has a standby activates it within this time.
 constexpr Duration kActivationTimeout = 400ms;
-// The search covers 2 gateways at the start and 4 after a failure, and doubles at this interval up to 16.
-constexpr Duration kWideningInterval = 3s;
-constexpr std::int64_t kMaxWidthExponent = 4;
+// One that has none has found a slot by then, or has reported a full fleet.
+constexpr Duration kPlacementTimeout = 5s;
+// A new client searches at two gateways for this long.
+constexpr Duration kNarrowSearchDuration = 3s;
+constexpr std::size_t kClientSearchWidth = 4;
+constexpr Duration kAddressRequestInterval = 500ms;
 // The shortest intervals of a comparison's echo requests. The longer one spares a thin upstream that has a queue.
 constexpr Duration kMinRequestInterval = 8ms;
 constexpr Duration kMinQueuedRequestInterval = 25ms;
@@ -38,7 +41,9 @@ bool DesktopSearch::handle_desktop_state(const DesktopState& state, Epoch client
   if (is_same_instance ? state.version <= desktop_.version : state.epoch < min_epoch) return false;
   for (const GatewayId gateway_id : state.candidates) {
     const bool is_new = std::ranges::count(desktop_.candidates, gateway_id) == 0;
-    if (is_new) connections_.get_ranking().clear_failures({.gateway_id = gateway_id}, now);
+    if (!is_new) continue;
+    connections_.get_ranking().clear_failures({.gateway_id = gateway_id}, now);
+    address_request_time_ = Timestamp::min();
   }
   desktop_ = state;
   return true;
@@ -93,8 +98,31 @@ bool DesktopSearch::needs_early_search() const {
   return connections_.get_round_trip() > kLongRoundTrip && connections_.find_connection(is_late_primary) != nullptr;
 }
 
+ClientSideConnection* DesktopSearch::find_contact() const {
+  return connections_.find_connection(
+      [](const ClientSideConnection& connection) { return connection.reaches_peer() && !connection.is_overdue(); });
+}
+
+void DesktopSearch::follow_desktop(Timestamp now) {
+  if (connections_.get_policy().is_fleet_restarting()) {
+    desktop_.candidates.clear();
+    desktop_.contacts.clear();
+  }
+  ClientSideConnection* contact = find_contact();
+  const DialPolicy::Payer payer = contact != nullptr ? DialPolicy::Payer::prepaid : DialPolicy::Payer::needed;
+  AddressRequest request;
+  for (const std::vector<GatewayId>* gateway_ids : {&desktop_.candidates, &desktop_.contacts}) {
+    for (const GatewayId gateway_id : *gateway_ids) {
+      if (!connections_.require_gateway(gateway_id, payer, now)) request.gateway_ids.push_back(gateway_id);
+    }
+  }
+  if (request.gateway_ids.empty() || contact == nullptr || now < address_request_time_) return;
+  address_request_time_ = now + kAddressRequestInterval + connections_.get_round_trip();
+  contact->send_address_request(request);
+}
+
 void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
-  for (const GatewayId gateway_id : desktop_.candidates) connections_.require_gateway(gateway_id, now);
+  follow_desktop(now);
   if (has_working_primary && !needs_early_search()) {
     has_been_active_ = true;
     search_start_time_.reset();
@@ -107,17 +135,22 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
   }
   const Duration dial_timeout =
       (has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout) + kSetupRoundTripCount * connections_.get_round_trip();
-  const auto is_viable = [&](const ClientSideConnection& connection) {
+  const auto judge_connection = [&](const ClientSideConnection& connection) {
     const ConnectionParameters& parameters = connection.get_parameters();
-    return (connection.is_responsive() && !connection.is_overdue()) ||
-           (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
+    const bool is_viable = (connection.is_responsive() && !connection.is_overdue()) ||
+                           (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
+    return is_viable ? Viability::viable : Viability::unreachable;
   };
-  const std::size_t search_width = compute_search_width(now - *search_start_time_);
-  if (search_width == 0) {
+  const Duration duration = now - *search_start_time_;
+  const std::size_t search_width = compute_search_width(duration);
+  for (ClientSideConnection& connection : connections_) {
     // The standby may be dead too, and a released gateway is not dialled again for seconds.
-    for (ClientSideConnection& connection : connections_) connection.mark_needed(now);
+    if (connection.reaches_peer() || (search_width == 0 && !desktop_.is_fleet_full)) connection.mark_needed(now);
   }
-  connections_.require_ranked_connections(search_width, nullptr, is_viable, now);
+  connections_.search_ranking({.required_count = search_width}, nullptr, judge_connection, now);
+  if (duration >= kWalkDelay && connections_.find_connection(&ClientSideConnection::reaches_peer) == nullptr) {
+    connections_.walk_ranking(connections_.compute_walk_interval(duration), now);
+  }
   const bool is_overdue = has_been_active_ || now > *search_start_time_ + kFirstDialRepeatDelay;
   const auto is_working = [&](const ClientSideConnection& connection) {
     // A full or draining gateway reaches the desktop too, but cannot replace the one that carries the session.
@@ -129,17 +162,18 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
 }
 
 std::size_t DesktopSearch::compute_search_width(Duration search_duration) const {
+  const bool is_distant = connections_.get_round_trip() > kLongRoundTrip;
   if (connections_.find_connection(&ClientSideConnection::reaches_peer) != nullptr) {
-    if (desktop_.is_fleet_full) return 2;
-    if (has_been_active_ && search_duration < kActivationTimeout && connections_.get_round_trip() <= kLongRoundTrip)
+    if (desktop_.is_fleet_full) return 0;
+    const bool is_followed = !connections_.get_policy().is_fleet_small() && find_contact() != nullptr;
+    // A distant client has no time to wait for the names.
+    if (!(is_distant && has_been_active_) && search_duration < (is_followed ? kPlacementTimeout : kActivationTimeout))
       return 0;
   }
   // A new client may be the successor of one that was streaming, so it does not wait long for a dead gateway.
   if (!has_been_active_ && search_duration < kUrgentReadyTimeout) return 1;
-  const std::int64_t exponent = (has_been_active_ ? 2 : 1) + (search_duration / kWideningInterval);
   // A distant client's second standby counts towards the width until it is overdue, which takes a round trip.
-  return (std::size_t{1} << std::min(exponent, kMaxWidthExponent)) +
-         (connections_.get_round_trip() > kLongRoundTrip ? 1 : 0);
+  return (has_been_active_ || search_duration >= kNarrowSearchDuration ? kClientSearchWidth : 2) + (is_distant ? 1 : 0);
 }
 
 }  // namespace vuora

@@ -5,7 +5,7 @@
 
 namespace vuora {
 
-/// The client's choice of gateways: the desktop's candidates, and a widening search while it has no working primary.
+/// The client's choice of gateways: those that the desktop names, and a search while it is out of contact with it.
 class DesktopSearch {
  public:
   /// `has_been_active` is true for a client that knows that it restarted.
@@ -22,6 +22,10 @@ class DesktopSearch {
  private:
   /// Serves the gateways that ask to be compared with another one.
   void compare_gateways(Timestamp now);
+  /// Dials the gateways that the desktop has named, and asks for the addresses of unknown ones.
+  void follow_desktop(Timestamp now);
+  /// Returns a connection that reaches the desktop and whose echo is not overdue, or null.
+  [[nodiscard]] ClientSideConnection* find_contact() const;
   /// Returns whether the primary is so far away and so late that new connections cannot wait for its failure.
   [[nodiscard]] bool needs_early_search() const;
   [[nodiscard]] std::size_t compute_search_width(Duration search_duration) const;
@@ -31,6 +35,7 @@ class DesktopSearch {
   bool has_been_active_;
   std::optional<Timestamp> comparison_start_time_;
   std::optional<Timestamp> search_start_time_;
+  Timestamp address_request_time_ = Timestamp::min();
 };
 
 }  // namespace vuora

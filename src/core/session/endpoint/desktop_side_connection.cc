@@ -163,7 +163,7 @@ void DesktopSideConnection::defer_outcomes(std::uint64_t client_id, const FinalO
 Timestamp DesktopSideConnection::get_probe_time() const {
   // More probes would only queue behind the unanswered ones.
   if (get_echoes().is_overdue() || !get_echoes().has_echoed() || is_closing())
-    return last_probe_time_ + kProbeHeartbeatInterval;
+    return last_probe_time_ + get_probe_interval();
   const Duration requested_interval = health_.probe_interval.to_duration();
   return std::min(
       is_tested() ? last_probe_time_ + std::min(health_.get_test_interval(), kMaxTestProbeInterval) : kNever,

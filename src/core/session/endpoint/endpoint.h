@@ -32,6 +32,10 @@ class EndpointIo {
   [[nodiscard]] virtual std::optional<ConnectionError> get_dial_error(ConnectionHandle /*connection_handle*/) const {
     return std::nullopt;
   }
+  /// Returns whether the gateway's host has received the start of the handshake, and the gateway has yet to answer.
+  [[nodiscard]] virtual bool is_dial_queued(ConnectionHandle connection_handle) const {
+    return get_dial_error(connection_handle) == ConnectionError::handshake_timeout;
+  }
   /// Closes the connection after the messages sent so far. The endpoint gets no further event for it.
   virtual void close_connection(ConnectionHandle connection_handle) = 0;
   /// Sends one record whose plaintext is `message` followed by `payload`.

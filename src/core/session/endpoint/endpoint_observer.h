@@ -65,6 +65,8 @@ struct EndpointConfig {
 VUORA_ENUM(SessionState, connecting, active, refused, closed);
 
 inline constexpr std::string_view kFleetFullCause = "fleet_full";
+/// A gateway has refused a dial for lack of CPU time, and has named the time of the next.
+inline constexpr std::string_view kGatewayBusyCause = "gateway_busy";
 /// The other end has another broker secret, or a gateway has changed its key share.
 inline constexpr std::string_view kSecretMismatchCause = "secret_mismatch";
 /// The primary answers, but does not hear the other end.

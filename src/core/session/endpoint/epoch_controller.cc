@@ -43,7 +43,7 @@ void EpochController::handle_gateway_message(DesktopSideConnection& connection, 
           [&](const FinalCheckpoint& checkpoint) { handle_final_checkpoint(connection, checkpoint.record, now); },
           [&](const MoveRequest& request) { handle_move_request(connection, request, now); },
           [&](const ReservationAnswer& answer) { connection.get_reservation().handle_answer(answer, now); },
-          [](const auto& /*other*/) {}},
+          [&](const Referral& referral) { placement_.handle_referral(referral, now); }, [](const auto& /*other*/) {}},
       message);
 }
 
@@ -62,6 +62,7 @@ LossReason EpochController::get_interruption_reason() const {
     case MoveCause::drain:
     case MoveCause::overload:
     case MoveCause::rebalance:
+    case MoveCause::count:
       return LossReason::session_moved;
     case MoveCause::client_disconnected:
       return LossReason::connection_lost;
@@ -79,7 +80,7 @@ LossReason EpochController::get_interruption_reason() const {
 }
 
 void EpochController::continue_client_search(Timestamp now) {
-  announce_state(placement_.choose_gateways(primary_, find_move_cause(now), now).is_fleet_full);
+  announce_state(placement_.choose_gateways(primary_, find_move_cause(now), now).is_fleet_full && primary_ == nullptr);
 }
 
 void EpochController::handle_update(DesktopSideConnection& connection, const SessionUpdate& update, Timestamp now) {
@@ -117,7 +118,7 @@ void EpochController::handle_update(DesktopSideConnection& connection, const Ses
     end_epoch(move_cause_, now);  // The gateway refused the activation.
     return;
   }
-  observer_.handle_state(SessionState::active, get_enum_name(move_cause_), now);
+  if (!state_.is_fleet_full) observer_.handle_state(SessionState::active, get_enum_name(move_cause_), now);
   observer_.handle_primary_update(update, update_time, now);
 }
 
@@ -222,10 +223,15 @@ void EpochController::update_connections(Timestamp now) {
   } else if (primary_ == nullptr || !is_planned_move(*cause) || prepare_move(*decision.destination, *cause, now)) {
     move_session(*decision.destination, *cause, false, now);
   }
-  announce_state(primary_ == nullptr && update_refusal(decision.is_fleet_full, now));
+  // A failed primary stays the primary until the session has a destination.
+  const bool needs_slot = primary_ == nullptr || primary_->get_echoes().has_failed() ||
+                          primary_->is_reported_failed(now) ||
+                          (state_.is_fleet_full && primary_->get_echoes().is_silent());
+  if (!needs_slot) is_awaiting_slot_ = false;
+  announce_state(needs_slot && update_refusal(decision, cause.value_or(move_cause_), now));
 }
 
-bool EpochController::update_refusal(bool lacks_slot, Timestamp now) {
+bool EpochController::update_refusal(const Placement::Decision& decision, MoveCause cause, Timestamp now) {
   const auto has_answer = [this](const auto& predicate) {
     return connections_.find_connection([&](const DesktopSideConnection& connection) {
       return connection.is_responsive() && std::invoke(predicate, connection);
@@ -234,16 +240,17 @@ bool EpochController::update_refusal(bool lacks_slot, Timestamp now) {
   const auto is_full = [](const DesktopSideConnection& connection) {
     return connection.get_availability() == Availability::full;
   };
-  if (lacks_slot) {
+  if (decision.is_fleet_full) {
     is_awaiting_slot_ = true;
     const bool is_fleet_full = has_answer(is_full);
     observer_.handle_state(is_fleet_full ? SessionState::refused : SessionState::connecting,
                            is_fleet_full ? kFleetFullCause : get_enum_name(MoveCause::drain), now);
     return is_fleet_full;
   }
-  if (!is_awaiting_slot_ || !has_answer(&DesktopSideConnection::has_session_slot)) return state_.is_fleet_full;
+  if (!is_awaiting_slot_ || !(decision.knows_free_slot || has_answer(&DesktopSideConnection::has_session_slot)))
+    return state_.is_fleet_full;
   is_awaiting_slot_ = false;
-  observer_.handle_state(SessionState::connecting, get_enum_name(move_cause_), now);
+  observer_.handle_state(SessionState::connecting, get_enum_name(cause), now);
   return false;
 }
 
@@ -394,7 +401,11 @@ void EpochController::announce_state(bool is_fleet_full) {
   DesktopState state{instance_id_, std::max(epoch_, highest_client_epoch_), state_.version,
                      observer_.get_input_stream_id(), is_fleet_full};
   for (const DesktopSideConnection& connection : connections_) {
-    if (&connection == primary_ || connection.is_candidate()) state.candidates.push_back(connection.get_gateway_id());
+    if (&connection == primary_ || connection.is_candidate()) {
+      state.candidates.push_back(connection.get_gateway_id());
+    } else if (connection.is_responsive() && !connection.is_rejected()) {
+      state.contacts.push_back(connection.get_gateway_id());
+    }
   }
   if (state != state_) {
     state_ = std::move(state);

@@ -84,7 +84,7 @@ class EpochController {
   /// Updates `outage_end_time_`: the end of the primary's latest long silence during which no gateway answered.
   void track_outage(Timestamp now);
   /// Reports whether the gateways that answer are all full or draining, and returns whether any of those is full.
-  bool update_refusal(bool lacks_slot, Timestamp now);
+  bool update_refusal(const Placement::Decision& decision, MoveCause cause, Timestamp now);
   /// Returns why the session needs another primary, if it does.
   [[nodiscard]] std::optional<MoveCause> find_move_cause(Timestamp now) const;
   /// Takes the next step of a planned move, and returns whether it must now proceed without a keyframe.

@@ -62,9 +62,16 @@ class GatewayConnection {
 
   [[nodiscard]] bool is_overdue() const { return is_established() && echoes_.has_echoed() && echoes_.is_overdue(); }
   void set_heartbeat_interval(Duration interval) { heartbeat_interval_ = interval; }
+  void set_probe_interval(Duration interval) { probe_interval_ = interval; }
 
   /// The session releases a connection that it has not marked for a while.
-  void mark_needed(Timestamp now) { needed_time_ = now; }
+  void mark_needed(Timestamp now) {
+    needed_time_ = now;
+    is_rejected_ = false;
+  }
+  /// The session has found the gateway of no use, and not merely surplus.
+  void mark_rejected() { is_rejected_ = true; }
+  [[nodiscard]] bool is_rejected() const { return is_rejected_; }
   [[nodiscard]] Timestamp get_needed_time() const { return needed_time_; }
 
   /// Returns true on the first call.
@@ -120,6 +127,7 @@ class GatewayConnection {
     if (has_stream_) parameters_.io.send_stream_message(parameters_.id, encoder_.encode_message(message), payload);
   }
 
+  [[nodiscard]] Duration get_probe_interval() const { return probe_interval_; }
   [[nodiscard]] Duration get_heartbeat_interval() const { return heartbeat_interval_; }
   /// The echo of the heartbeat sent at `send_time` does not measure the clock offset.
   void exclude_clock_sample(Timestamp send_time) { excluded_send_time_ = send_time; }
@@ -141,6 +149,7 @@ class GatewayConnection {
   std::optional<CloseReason> close_reason_;  // From the gateway, if it still accepts handovers.
   std::optional<CloseReason> received_close_reason_;
   bool is_retired_ = false;
+  bool is_rejected_ = false;
   bool is_overdue_polled_ = false;
   HandoverQueue::Cursor handover_cursor_;
   ConnectionId connection_id_ = 0;
@@ -148,6 +157,7 @@ class GatewayConnection {
   Timestamp needed_time_;
   Timestamp excluded_send_time_ = kNever;
   Duration heartbeat_interval_ = kProbeHeartbeatInterval;
+  Duration probe_interval_ = kProbeHeartbeatInterval;
   EchoMonitor echoes_;
   ClockOffset clock_;
   Encoder encoder_;

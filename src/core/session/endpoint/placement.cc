@@ -9,8 +9,6 @@ constexpr Duration kStartWaitTimeout = 300ms;
 constexpr Duration kRejoinTimeout = 2500ms;
 // A new desktop dials one gateway, and a second only after this long, which saves handshakes at a shift start.
 constexpr Duration kFirstDialTimeout = 1200ms;
-// After this long, a client that has not appeared may be unable to reach the top-ranked gateways.
-constexpr Duration kPeerStartTimeout = 4s;
 // The next standby is dialled at most this long after an activation, when a busy gateway has sent its keyframes.
 constexpr Duration kMinStandbyDelay = 300ms;
 constexpr Duration kStandbyDelaySpread = 500ms;
@@ -21,17 +19,12 @@ constexpr Duration kMaxStandbyDialSpread = 3s;
 constexpr Duration kMinCongestionDuration = 1s;
 constexpr std::size_t kInitialSearchWidth = 2;
 constexpr std::size_t kUrgentSearchWidth = 4;
-// A client may reach none of the top-ranked gateways. A desktop without a client therefore dials as many as the client
-// does, but only briefly, because most such desktops just wait for their user.
-constexpr Duration kFirstSweepDelay = 8s;
-constexpr Duration kSweepDelaySpread = 4s;
-constexpr Duration kSweepInterval = 30s;
-constexpr Duration kSweepDuration = 1s;
-// Each sweep costs handshakes and audit lines, and a desktop can wait all night.
-constexpr Duration kFrequentSweepPeriod = 100s;
-constexpr Duration kLongWaitSweepInterval = 600s;
-// A session without a slot stays connected to this many full gateways, which report a free slot at once.
-constexpr std::size_t kMaxWatchedGatewayCount = 8;
+// A gateway's change of availability reaches the others within this time.
+constexpr Duration kLoadSpreadDuration = 800ms;
+// Referrals that have led to no slot for this long name gateways that have failed or filled.
+constexpr Duration kSlotSearchTimeout = 3s;
+// In case its gateways do not know of a free slot, a session without one tries another gateway at this interval.
+constexpr Duration kFullFleetWalkInterval = 3min;
 // A session that has met this many degraded, congested or refusing gateways assumes that the whole fleet is alike.
 constexpr std::size_t kMaxImpairedGatewayCount = 3;
 
@@ -53,6 +46,7 @@ bool offers_session_slot(const DesktopSideConnection& connection) {
 
 Placement::Placement(ConnectionSet<DesktopSideConnection>& connections, std::uint64_t seed)
     : connections_(connections),
+      referrals_(connections),
       dial_order_(to_seconds(Duration{seed % kStandbyDelaySpread.count()}) / to_seconds(kStandbyDelaySpread)) {}
 
 bool Placement::is_impaired(const DesktopSideConnection& connection, Timestamp now) const {
@@ -103,7 +97,11 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
                                                std::optional<MoveCause> move_cause, Timestamp now) {
   for (DesktopSideConnection& connection : connections_) connection.get_reservation().expire_state(move_cause, now);
   record_impairments(now);
-  if (primary != nullptr) rejoin_deadline_ = Timestamp::min();
+  if (primary != nullptr) {
+    rejoin_deadline_ = Timestamp::min();
+    if (const auto* entry = connections_.get_ranking().find_entry(primary->get_parameters().target))
+      primary_zone_ = entry->zone;
+  }
   // Without a standby, only a nearby client resumes in time, and no gray failure can be judged.
   if (primary != nullptr &&
       (is_client_distant() || primary->needs_probes(now) || primary->get_gateway_health().is_comparing_loss))
@@ -112,25 +110,14 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
   DesktopSideConnection* standby = find_standby(primary, move_cause, now);
   const bool has_standby = standby != nullptr || (move_cause && is_planned_move(*move_cause) &&
                                                   find_standby(primary, std::nullopt, now) != nullptr);
-  const bool is_balancing = move_cause && is_balancing_move(*move_cause);
+  const SearchPlan plan = update_search(move_cause, has_standby, now);
   DesktopSideConnection* top_connection = nullptr;
-  std::size_t impaired_count = 0;
-  const auto visit_connection = [&](DesktopSideConnection& connection) {
-    const bool is_refused = is_excluded(connection, move_cause, now);
-    if (is_balancing && is_refused && !connection.is_degraded()) return now >= search_deadline_;
-    if (connection.is_responsive() && (connection.is_degraded() || (is_refused && move_cause != MoveCause::drain))) {
-      return ++impaired_count >= kMaxImpairedGatewayCount;
-    }
-    // A congested primary starts searches itself, at a rate that an overloaded fleet can bear.
-    if (!move_cause && primary != nullptr && primary->get_availability() != Availability::congested &&
-        has_lasting_congestion(connection, now)) {
-      return ++impaired_count >= kMaxImpairedGatewayCount;
-    }
-    if (!is_viable(connection, move_cause, now)) return false;
-    if (top_connection == nullptr) top_connection = &connection;
-    return true;
-  };
-  connections_.require_ranked_connections(update_search(move_cause, has_standby, now), primary, visit_connection, now);
+  const SearchResult result = search_gateways(plan, primary, move_cause, top_connection, now);
+  const bool lacks_candidate =
+      plan.may_dial && result.has_met_unsuitable && result.viable_count < (move_cause ? 1 : plan.required_count);
+  const std::optional<ReferralNeed> need =
+      find_referral_need(primary, move_cause, lacks_candidate, standby != nullptr, now);
+  referrals_.update_request(need, primary, primary_zone_, now);
   if (standby != nullptr && (top_connection == nullptr || !top_connection->is_ready(now))) standby->mark_needed(now);
 
   if (move_cause && standby != nullptr) {
@@ -139,20 +126,82 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
     return {.destination = choose_destination(*move_cause, top_connection, *standby, now), .has_standby = true};
   }
   wait_start_time_.reset();
-  const bool is_fleet_full = top_connection == nullptr &&
-                             connections_.find_connection(&DesktopSideConnection::is_responsive) != nullptr &&
-                             connections_.find_connection(offers_session_slot) == nullptr;
-  // A failed primary stays the primary until the session has a destination, and the client may not reach a free slot.
-  const bool needs_slot = primary == nullptr || (move_cause && !is_planned_move(*move_cause));
-  if (top_connection == nullptr && needs_slot) watch_full_gateways(now);
-  return {.has_standby = has_standby, .is_fleet_full = is_fleet_full && primary == nullptr};
+  const bool has_searched =
+      connections_.get_policy().is_fleet_small() || referrals_.has_empty_answer() ||
+      (need == ReferralNeed::slot && now - search_start_time_.value_or(now) >= kSlotSearchTimeout);
+  const bool is_fleet_full = move_cause && has_searched &&
+                             (result.viable_count == 0 || need == ReferralNeed::future_slot) && lacks_slot_offer();
+  continue_long_search(is_fleet_full && has_client(), now);
+  return {
+      .has_standby = has_standby, .is_fleet_full = is_fleet_full, .knows_free_slot = referrals_.knows_future_slot()};
 }
 
-void Placement::watch_full_gateways(Timestamp now) {
-  std::size_t watched_count = 0;
-  for (DesktopSideConnection& connection : connections_) {
-    const bool is_full = connection.is_responsive() && connection.get_availability() == Availability::full;
-    if (is_full && ++watched_count <= kMaxWatchedGatewayCount) connection.mark_needed(now);
+bool Placement::has_client() const {
+  return connections_.find_connection(&DesktopSideConnection::reaches_peer) != nullptr;
+}
+
+bool Placement::lacks_slot_offer() const {
+  return connections_.find_connection(&DesktopSideConnection::is_responsive) != nullptr &&
+         connections_.find_connection(offers_session_slot) == nullptr;
+}
+
+std::optional<ReferralNeed> Placement::find_referral_need(const DesktopSideConnection* primary,
+                                                          std::optional<MoveCause> cause, bool lacks_candidate,
+                                                          bool has_destination, Timestamp now) {
+  // If the standby is impaired too, so may the others be, and the gateways need time to tell each other.
+  const auto is_impaired_standby = [&](const DesktopSideConnection& connection) {
+    return &connection != primary && connection.is_responsive() &&
+           (connection.is_degraded() || connection.has_stalled(now) || connection.get_reservation().is_refused());
+  };
+  if (cause != MoveCause::gateway_degraded || connections_.find_connection(is_impaired_standby) == nullptr) {
+    referral_start_time_.reset();
+  } else if (!referral_start_time_) {
+    referral_start_time_ = now + kLoadSpreadDuration;
+  }
+  if (connections_.get_policy().is_fleet_small() || now < referral_start_time_) return std::nullopt;
+  if (!has_client())
+    return primary == nullptr && lacks_slot_offer() ? std::optional(ReferralNeed::future_slot) : std::nullopt;
+  if (!lacks_candidate) return std::nullopt;
+  if (!cause) return ReferralNeed::standby;
+  if (cause == MoveCause::count) return ReferralNeed::fewer_sessions;
+  const bool may_stay = is_planned_move(*cause) && cause != MoveCause::drain;
+  return may_stay || has_destination ? ReferralNeed::healthy_slot : ReferralNeed::slot;
+}
+
+SearchResult Placement::search_gateways(const SearchPlan& plan, const DesktopSideConnection* primary,
+                                        std::optional<MoveCause> move_cause, DesktopSideConnection*& top_connection,
+                                        Timestamp now) {
+  std::size_t impaired_count = 0;
+  const auto judge_connection = [&](DesktopSideConnection& connection) {
+    const bool is_refused = is_excluded(connection, move_cause, now);
+    if (move_cause && is_balancing_move(*move_cause) && is_refused && !connection.is_degraded()) {
+      return now >= search_deadline_ ? Viability::viable : Viability::unsuitable;
+    }
+    // A congested primary starts searches itself, at a rate that an overloaded fleet can bear.
+    const bool is_congested = !move_cause && primary != nullptr &&
+                              primary->get_availability() != Availability::congested &&
+                              has_lasting_congestion(connection, now);
+    if (is_congested ||
+        (connection.is_responsive() && (connection.is_degraded() || (is_refused && move_cause != MoveCause::drain)))) {
+      return ++impaired_count >= kMaxImpairedGatewayCount ? Viability::viable : Viability::unsuitable;
+    }
+    const Viability viability = judge_viability(connection, move_cause, now);
+    if (viability == Viability::viable && top_connection == nullptr) top_connection = &connection;
+    return viability;
+  };
+  return connections_.search_ranking(plan, primary, judge_connection, now);
+}
+
+void Placement::continue_long_search(bool is_fleet_full, Timestamp now) {
+  if (!search_start_time_) return;
+  // The two ends may have met at a gateway that is low in the ranking and has no slot.
+  if (DesktopSideConnection* contact = connections_.find_connection(&DesktopSideConnection::reaches_peer))
+    contact->mark_needed(now);
+  const Duration duration = now - *search_start_time_;
+  if (is_fleet_full) {
+    if (duration >= kFullFleetWalkInterval) connections_.walk_ranking(kFullFleetWalkInterval, now);
+  } else if (duration >= kWalkDelay) {
+    connections_.walk_ranking(connections_.compute_walk_interval(duration), now);
   }
 }
 
@@ -190,55 +239,55 @@ DesktopSideConnection* Placement::find_standby(const DesktopSideConnection* prim
   return standby;
 }
 
-std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now) {
+SearchPlan Placement::update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now) {
   if (!move_cause || has_standby || is_balancing_move(*move_cause)) {
     search_start_time_.reset();
-    if (!move_cause && now < std::max(standby_dial_time_, replacement_dial_time_)) return 0;
     // A distant client can connect within promise 5's 2 s only if no segment is lost, so it keeps a second standby.
-    return is_client_distant() ? 2 : 1;
+    const std::size_t standby_count = is_client_distant() ? 2 : 1;
+    if (move_cause) return {.required_count = standby_count};
+    return {.required_count = standby_count,
+            .payer = DialPolicy::Payer::optional,
+            .may_dial = now >= std::max(standby_dial_time_, replacement_dial_time_),
+            .avoided_zone = primary_zone_};
   }
   if (!search_start_time_) {
     search_start_time_ = now;
     connections_.restart_search(now);
   }
   const Duration duration = now - *search_start_time_;
-  if (move_cause == MoveCause::session_start && duration < kFirstDialTimeout) return 1;
-  const Duration sweep_time = duration - kFirstSweepDelay - from_seconds(to_seconds(kSweepDelaySpread) * dial_order_);
-  const Duration sweep_interval = sweep_time < kFrequentSweepPeriod ? kSweepInterval : kLongWaitSweepInterval;
-  // A sweep leaves the gateways that it releases in a long back-off, and they may now be the only usable ones.
-  const bool had_slot_offer =
-      std::exchange(has_slot_offer_, connections_.find_connection(offers_session_slot) != nullptr);
-  if (sweep_time >= 0ns && had_slot_offer && !has_slot_offer_) connections_.get_ranking().cancel_backoff();
-  if (sweep_time >= 0ns && sweep_time % sweep_interval < kSweepDuration &&
-      connections_.find_connection(&DesktopSideConnection::reaches_peer) == nullptr) {
-    return ConnectionSet<DesktopSideConnection>::kMaxSearchWidth;
+  if (move_cause == MoveCause::session_start) {
+    if (duration < kFirstDialTimeout) return {.required_count = 1};
+    const bool is_wide = duration >= kWalkDelay && connections_.get_policy().is_fleet_small();
+    return {.required_count = is_wide ? kMaxSmallFleetSize : kInitialSearchWidth};
   }
   // The desktop cannot see which gateways the client can reach, so none of them counts as failed.
-  if (move_cause == MoveCause::client_report && duration >= kUrgentReadyTimeout) return 2 * kUrgentSearchWidth;
-  if (get_wait_timeout(*move_cause) == Duration{}) return kUrgentSearchWidth;
-  return duration < (move_cause == MoveCause::session_start ? kPeerStartTimeout : kUrgentReadyTimeout)
-             ? kInitialSearchWidth
-             : kUrgentSearchWidth;
+  if (move_cause == MoveCause::client_report && duration >= kUrgentReadyTimeout)
+    return {.required_count = kUrgentSearchWidth + 2};
+  const bool is_waiting = get_wait_timeout(*move_cause) > Duration{} && duration < kUrgentReadyTimeout;
+  return {.required_count = is_waiting ? kInitialSearchWidth : kUrgentSearchWidth};
 }
 
 void Placement::mark_usable_connections(Timestamp now) {
-  const bool is_client_absent = connections_.find_connection(&DesktopSideConnection::reaches_peer) == nullptr;
+  const bool is_client_absent = !has_client();
   for (DesktopSideConnection& connection : connections_) {
     if (connection.is_ready(now) || (is_client_absent && connection.is_responsive() && connection.has_session_slot()))
       connection.mark_usable(now);
   }
 }
 
-bool Placement::is_viable(const DesktopSideConnection& connection, std::optional<MoveCause> move_cause,
-                          Timestamp now) const {
-  if (!connection.has_session_slot() || connection.get_echoes().is_silent() || connection.is_reported_failed(now))
-    return false;
+Viability Placement::judge_viability(const DesktopSideConnection& connection, std::optional<MoveCause> move_cause,
+                                     Timestamp now) const {
+  if (connection.get_echoes().is_silent() || connection.is_reported_failed(now)) return Viability::unreachable;
   const bool needs_bandwidth = move_cause == MoveCause::session_start;
   const bool is_preferred = connection.get_gateway_id() == connections_.get_ranking().get_preferred_gateway();
-  if (needs_bandwidth && !is_available(connection) && !is_preferred) return false;
+  if (!connection.has_session_slot() || (needs_bandwidth && !is_available(connection) && !is_preferred)) {
+    // Until the ends are in contact, any gateway serves for their meeting.
+    return has_client() || connections_.get_policy().is_fleet_small() ? Viability::unsuitable : Viability::viable;
+  }
   const bool is_urgent = move_cause && !needs_bandwidth && !is_balancing_move(*move_cause);
-  return connection.get_usable_time() >
-         now - (is_urgent ? kUrgentReadyTimeout : kReadyTimeout) - kSetupRoundTripCount * client_round_trip_;
+  const Duration timeout =
+      (is_urgent ? kUrgentReadyTimeout : kReadyTimeout) + (kSetupRoundTripCount * client_round_trip_);
+  return connection.get_usable_time() > now - timeout ? Viability::viable : Viability::unreachable;
 }
 
 DesktopSideConnection* Placement::choose_destination(MoveCause cause, DesktopSideConnection* top_connection,
@@ -253,7 +302,9 @@ DesktopSideConnection* Placement::choose_destination(MoveCause cause, DesktopSid
   }
   if (get_wait_timeout(cause) == Duration{}) return &standby;
   if (!wait_start_time_) wait_start_time_ = now;
-  if (top_connection == nullptr) return &standby;
+  if (top_connection == nullptr) {
+    return referrals_.is_awaiting_answer() && now - *wait_start_time_ < kStartWaitTimeout ? nullptr : &standby;
+  }
   const bool is_preferred = top_connection->get_gateway_id() == connections_.get_ranking().get_preferred_gateway();
   Duration timeout = cause == MoveCause::client_disconnected ? get_reconnect_timeout() : get_wait_timeout(cause);
   if ((is_preferred || standby.is_degraded()) && cause == MoveCause::session_start) timeout = kReadyTimeout;

@@ -3,8 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <optional>
 
-#include "core/session/endpoint/connection_set.h"
-#include "core/session/endpoint/desktop_side_connection.h"
+#include "core/session/endpoint/referral_requester.h"
 
 namespace vuora {
 
@@ -20,6 +19,7 @@ class Placement {
     DesktopSideConnection* destination = nullptr;  // The connection to activate now, if a move is needed and possible.
     bool has_standby = false;
     bool is_fleet_full = false;
+    bool knows_free_slot = false;  // Of a gateway that the desktop dials once it has a client.
   };
 
   /// `seed` must be uniformly distributed.
@@ -28,6 +28,7 @@ class Placement {
   /// Dials and marks the connections that the session needs. `move_cause` is set while it needs another primary.
   [[nodiscard]] Decision choose_gateways(const DesktopSideConnection* primary, std::optional<MoveCause> move_cause,
                                          Timestamp now);
+  void handle_referral(const Referral& referral, Timestamp now) { referrals_.handle_referral(referral, now); }
   /// The wait for the first grant shows how many keyframes the standby's handshakes would compete with.
   void handle_keyframe_grant(Timestamp now);
   /// The next choose_gateways takes any ready gateway, without waiting for a better-ranked one.
@@ -59,24 +60,36 @@ class Placement {
   /// `move_cause`.
   [[nodiscard]] DesktopSideConnection* find_standby(const DesktopSideConnection* primary,
                                                     std::optional<MoveCause> move_cause, Timestamp now) const;
-  /// Returns how many gateways to try at once.
-  [[nodiscard]] std::size_t update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now);
-  void watch_full_gateways(Timestamp now);
+  [[nodiscard]] SearchPlan update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now);
+  /// Dials and marks standbys or destinations. Sets `top_connection` to the best-ranked viable one.
+  SearchResult search_gateways(const SearchPlan& plan, const DesktopSideConnection* primary,
+                               std::optional<MoveCause> move_cause, DesktopSideConnection*& top_connection,
+                               Timestamp now);
+  [[nodiscard]] bool has_client() const;
+  /// Returns whether gateways answer, and all of them are full or draining.
+  [[nodiscard]] bool lacks_slot_offer() const;
+  [[nodiscard]] std::optional<ReferralNeed> find_referral_need(const DesktopSideConnection* primary,
+                                                               std::optional<MoveCause> cause, bool lacks_candidate,
+                                                               bool has_destination, Timestamp now);
+  /// Walks through the ranking in a search that has long been without a result.
+  void continue_long_search(bool is_fleet_full, Timestamp now);
   void mark_usable_connections(Timestamp now);
-  /// Returns whether `connection` is ready, or can be expected to be ready soon.
-  [[nodiscard]] bool is_viable(const DesktopSideConnection& connection, std::optional<MoveCause> move_cause,
-                               Timestamp now) const;
+  /// A `viable` connection is ready, or can be expected to be ready soon.
+  [[nodiscard]] Viability judge_viability(const DesktopSideConnection& connection, std::optional<MoveCause> move_cause,
+                                          Timestamp now) const;
   [[nodiscard]] DesktopSideConnection* choose_destination(MoveCause cause, DesktopSideConnection* top_connection,
                                                           DesktopSideConnection& standby, Timestamp now);
 
   ConnectionSet<DesktopSideConnection>& connections_;
+  ReferralRequester referrals_;
+  std::optional<Timestamp> referral_start_time_;
+  std::string primary_zone_;  // Of the last primary.
   double dial_order_;  // From 0 to 1: where this session's dial lies among those of sessions that need one together.
   boost::container::flat_map<GatewayId, Timestamp> impairment_times_;
   boost::container::flat_map<GatewayId, Timestamp> congestion_start_times_;
   Timestamp rejoin_deadline_ = Timestamp::min();
   Timestamp replacement_dial_time_ = Timestamp::min();
   Duration client_round_trip_{};
-  bool has_slot_offer_ = false;  // At the last update of a search.
   Timestamp activation_time_;
   Timestamp search_deadline_ = Timestamp::min();
   Timestamp standby_dial_time_ = Timestamp::min();

@@ -17,6 +17,7 @@ struct DesktopState {
   InputStreamId input_stream_id = 0;
   bool is_fleet_full = false;
   std::vector<GatewayId> candidates;  // The gateways that the client should be connected to.
+  std::vector<GatewayId> contacts;    // Likewise, but they have no slot, and only pass the two ends' messages.
 
   bool operator==(const DesktopState&) const = default;
 };

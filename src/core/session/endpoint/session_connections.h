@@ -27,8 +27,7 @@ class SessionConnections : public Interface {
   void handle_connection_failed(ConnectionHandle connection_handle, ConnectionError error, Timestamp now) final {
     Connection* connection = find_connection(connection_handle);
     if (connection == nullptr) return;
-    connections_.record_result(*connection, DialOutcome::failed);
-    if (!connection->is_closing()) connections_.record_failure(*connection);
+    connections_.record_stream_failure(*connection, error, now);
     const bool was_dialling = connection->get_phase() == ConnectionPhase::dialling;
     connection->handle_stream_failure(now);
     if (error == ConnectionError::authentication_failed)
@@ -38,6 +37,15 @@ class SessionConnections : public Interface {
           error == ConnectionError::authentication_failed || error == ConnectionError::version_mismatch;
       report_error(is_refusal ? SessionState::refused : SessionState::connecting, get_enum_name(error), now);
     }
+    update_session(now);
+  }
+
+  void handle_connection_refused(ConnectionHandle connection_handle, const DialRefusal& refusal, Timestamp now) final {
+    Connection* connection = find_connection(connection_handle);
+    if (connection == nullptr) return;
+    connections_.handle_refusal(*connection, refusal, now);
+    if (refusal.reason == RefusalReason::busy && !reaches_gateway())
+      report_error(SessionState::connecting, kGatewayBusyCause, now);
     update_session(now);
   }
 
@@ -64,7 +72,7 @@ class SessionConnections : public Interface {
                             },
                             [&](const Welcome& welcome) { handle_welcome(*connection, welcome, now); },
                             [&](const Close& close) { handle_close(*connection, close, now); },
-                            [&](const Membership& membership) { handle_membership(membership); },
+                            [&](const Membership& membership) { handle_membership(membership, now); },
                             [&](const ResumptionToken& token) { token_.apply_resumption_token(token.token); },
                             [&](const RenewalRequest& request) { token_.handle_renewal_request(request, now); },
                             [](UnknownMessage /*message*/) {},
@@ -321,9 +329,9 @@ class SessionConnections : public Interface {
     send_heartbeat(connection, now);
   }
 
-  void handle_membership(const Membership& membership) {
+  void handle_membership(const Membership& membership, Timestamp now) {
     if (std::exchange(membership_digest_, membership.digest) == membership.digest) return;
-    connections_.set_gateways(membership.gateways);
+    connections_.set_gateways(membership.gateways, now);
     std::vector<std::string> addresses(membership.gateways.size());
     std::ranges::transform(
         membership.gateways, addresses.begin(),
@@ -391,7 +399,7 @@ class SessionConnections : public Interface {
     send_due_hellos(now);
     remove_finished_connections(now);
     poll_close_request(now);
-    connections_.set_purpose(get_dial_purpose());
+    connections_.update_situation(get_dial_purpose(), primary_, now);
     if (close_reason_) {
       continue_close(*close_reason_, now);
     } else {
@@ -452,8 +460,9 @@ class SessionConnections : public Interface {
       if (now < close_deadline_ && !handovers_.is_empty() &&
           (reason != CloseReason::replaced || is_replaced_client())) {
         connections_.get_ranking().cancel_backoff();
-        connections_.require_ranked_connections(
-            kLastHandoverDialCount, nullptr, [](const Connection& /*connection*/) { return true; }, now);
+        connections_.search_ranking(
+            {.required_count = kLastHandoverDialCount, .payer = DialPolicy::Payer::prepaid}, nullptr,
+            [](const Connection& /*connection*/) { return Viability::viable; }, now);
       }
     }
     if (now < handover_deadline_ && !handovers_.is_empty() &&

@@ -23,9 +23,14 @@ bool is_parallel_connection(const ClientSideConnection& connection, const Client
 
 void StreamReplacer::redial_streams(Timestamp now) {
   for (LostConnection& lost : lost_connections_) {
-    if (const std::optional<DialTarget> target = std::exchange(lost.redial_target, std::nullopt)) {
-      lost.replacement_handle = connections_.dial_replacement(*target, now);
-    }
+    // If several streams were reset, another gateway's handshake first shows that the fleet is running.
+    if (now >= lost.replacement_deadline) lost.redial_target.reset();
+    if (!lost.redial_target || connections_.get_policy().is_fleet_restarting()) continue;
+    lost.replacement_handle =
+        connections_.dial_replacement(std::exchange(lost.redial_target, std::nullopt).value(), now);
+    lost.handshake_deadline =
+        now + std::max(kUrgentReadyTimeout, kRedialMargin + (kRedialRoundTripCount * connections_.get_round_trip()));
+    lost.replacement_deadline = now + get_setup_timeout();
   }
   if (should_renew_standbys_) renew_standbys();
   const auto is_due = [&](const ClientSideConnection& connection) {
@@ -54,11 +59,7 @@ void StreamReplacer::retire_connection(const ClientSideConnection& connection, b
   });
   // A NAT or a proxy resets a stream as a killed gateway does, but only the gateway refuses the next one.
   const bool is_reset = !connection.has_stream() && !connection.get_received_close_reason();
-  const Duration handshake_timeout =
-      std::max(kUrgentReadyTimeout, kRedialMargin + (kRedialRoundTripCount * connections_.get_round_trip()));
-  LostConnection lost{.id = connection.get_connection_id(),
-                      .handshake_deadline = now + handshake_timeout,
-                      .replacement_deadline = now + get_setup_timeout()};
+  LostConnection lost{.id = connection.get_connection_id(), .replacement_deadline = now + get_setup_timeout()};
   if (replacement != nullptr) {
     lost.replacement_handle = replacement->get_parameters().id;
     if (is_open_primary)

@@ -1,10 +1,5 @@
 #include "core/session/gateway/gateway_core.h"
 
-#include <xxhash.h>
-
-#include <bit>
-
-#include "core/protocol/codec.h"
 #include "core/session/gateway/shard_hash.h"
 
 namespace vuora {
@@ -15,22 +10,14 @@ GatewayCore::GatewayCore(const GatewayCoreConfig& config, const AccessPolicy& po
       policy_(policy),
       ledger_(ledger),
       start_time_(now),
+      fleet_(config.gateway_id),
       admission_(config.handshake_budget, now) {}
 
-void GatewayCore::set_membership(std::vector<FleetEntry> entries) {
-  if (entries.empty()) return;
-  std::vector<GatewayAddresses> gateways;
-  gateways.reserve(entries.size());
-  for (FleetEntry& entry : entries) gateways.push_back(std::move(entry.addresses));
-  std::ranges::sort(gateways, {}, &GatewayAddresses::gateway_id);
-  ByteVector encoding;
-  encode_value(gateways, encoding);
-  const std::scoped_lock lock(membership_mutex_);
-  gateways_ = std::move(gateways);
-  membership_digest_ = XXH3_64bits(encoding.data(), encoding.size());
-}
-
 std::optional<DialRefusal> GatewayCore::admit_dial(const TokenClaims& claims, DialRequest request, Timestamp now) {
+  if (request.accepts_redirect) {
+    std::vector<GatewayAddresses> gateways = fleet_.find_redirect(claims.session_id, claims.role);
+    if (!gateways.empty()) return DialRefusal{.reason = RefusalReason::redirect, .gateways = std::move(gateways)};
+  }
   const std::scoped_lock lock(admission_mutex_);
   const std::optional<Duration> retry_delay = admission_.admit_handshake(claims.session_id, request.purpose, now);
   if (!retry_delay) return std::nullopt;
@@ -40,15 +27,6 @@ std::optional<DialRefusal> GatewayCore::admit_dial(const TokenClaims& claims, Di
 void GatewayCore::record_handshake_cost(Duration cost) {
   const std::scoped_lock lock(admission_mutex_);
   admission_.record_cost(cost);
-}
-
-Membership GatewayCore::get_membership(Role role) const {
-  const std::scoped_lock lock(membership_mutex_);
-  Membership membership{.digest = membership_digest_, .gateways = gateways_};
-  if (role == Role::client) {
-    for (GatewayAddresses& gateway : membership.gateways) gateway.desktop_address.clear();
-  }
-  return membership;
 }
 
 void GatewayCore::start_drain() { is_draining_ = true; }
@@ -81,15 +59,10 @@ UplinkStatus GatewayCore::get_uplink_status(Timestamp now) const {
 }
 
 GatewayLoad GatewayCore::get_coarse_load(Timestamp now) const {
-  const auto round_count = [](std::size_t count) {
-    constexpr int kSignificantBitCount = 5;
-    const int shift = std::max(static_cast<int>(std::bit_width(count)) - kSignificantBitCount, 0);
-    return static_cast<std::uint32_t>(count >> shift << shift);
-  };
   const std::size_t session_count = active_session_count_;
   return {.availability = get_availability(now),
-          .session_count = round_count(session_count),
-          .free_slot_count = round_count(config_.max_sessions - session_count)};
+          .session_count = round_load_count(session_count),
+          .free_slot_count = round_load_count(config_.max_sessions - session_count)};
 }
 
 UplinkLoad GatewayCore::get_load() const {

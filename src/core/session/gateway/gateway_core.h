@@ -7,6 +7,7 @@
 #include "core/protocol/gateway_load.h"
 #include "core/scheduler/shared_uplink.h"
 #include "core/session/gateway/access_policy.h"
+#include "core/session/gateway/fleet_table.h"
 #include "core/session/gateway/gateway_core_config.h"
 #include "core/session/gateway/gateway_status.h"
 #include "core/session/gateway/health_monitor.h"
@@ -20,8 +21,8 @@ class GatewayCore {
  public:
   GatewayCore(const GatewayCoreConfig& config, const AccessPolicy& policy, LedgerSink& ledger, Timestamp now);
 
-  /// Replaces the fleet list that the gateway gives to its peers. An empty list is ignored.
-  void set_membership(std::vector<FleetEntry> entries);
+  /// See FleetTable::set_entries.
+  void set_membership(std::vector<FleetEntry> entries) { fleet_.set_entries(std::move(entries)); }
   /// Returns nothing if the handshake may proceed. The peer has shown that it holds a token with `claims`.
   [[nodiscard]] std::optional<DialRefusal> admit_dial(const TokenClaims& claims, DialRequest request, Timestamp now);
   /// Takes the time that an admitted handshake took on its thread.
@@ -42,14 +43,12 @@ class GatewayCore {
   /// Unlike that of SharedUplink::get_status, its loss excludes what the clients also lose with other gateways.
   [[nodiscard]] UplinkStatus get_uplink_status(Timestamp now) const;
   [[nodiscard]] UplinkLoad get_load() const;
-  /// Rounds the counts down, by at most 6%.
   [[nodiscard]] GatewayLoad get_coarse_load(Timestamp now) const;
   [[nodiscard]] HealthMonitor& get_health() { return health_; }
   [[nodiscard]] LoadBalancer& get_balancer() { return balancer_; }
   [[nodiscard]] NetworkQueueTable& get_network_queues() { return network_queues_; }
-
-  [[nodiscard]] std::uint64_t get_membership_digest() const { return membership_digest_; }
-  [[nodiscard]] Membership get_membership(Role role) const;
+  [[nodiscard]] CountBalancer& get_count_balancer() { return count_balancer_; }
+  [[nodiscard]] FleetTable& get_fleet() { return fleet_; }
 
   [[nodiscard]] const GatewayCoreConfig& get_config() const { return config_; }
   [[nodiscard]] Timestamp get_start_time() const { return start_time_; }
@@ -68,9 +67,8 @@ class GatewayCore {
   HealthMonitor health_;
   LoadBalancer balancer_;
   NetworkQueueTable network_queues_;
-  std::atomic<std::uint64_t> membership_digest_ = 0;
-  mutable std::mutex membership_mutex_;
-  std::vector<GatewayAddresses> gateways_;
+  CountBalancer count_balancer_;
+  FleetTable fleet_;
   std::mutex admission_mutex_;
   HandshakeAdmission admission_;
 };

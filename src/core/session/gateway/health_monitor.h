@@ -37,6 +37,9 @@ class HealthMonitor {
   void add_sample(const HealthSample& sample, double process_stall_fraction, Timestamp now);
   /// Changes the number of active sessions, or of standbys, that share the probes of a comparison.
   void add_session_count(bool is_active, int count) { (is_active ? active_count_ : standby_count_) += count; }
+  /// A gateway without sessions sleeps, and so notices none of its host's stalls.
+  void record_first_session(Timestamp now) { observation_start_time_ = now; }
+  [[nodiscard]] Timestamp get_observation_start_time() const { return observation_start_time_; }
   [[nodiscard]] SampleSourceId create_source_id() { return ++source_count_; }
   [[nodiscard]] int get_active_count() const { return active_count_; }
   [[nodiscard]] int get_session_count() const { return active_count_ + standby_count_; }
@@ -71,6 +74,7 @@ class HealthMonitor {
 
   std::atomic<DegradationCause> cause_{};
   std::atomic<Timestamp> evidence_time_ = Timestamp::min();
+  std::atomic<Timestamp> observation_start_time_;
   std::atomic<ComparisonState> comparison_state_;
   std::atomic<bool> has_stalling_streams_ = false;
   std::atomic<int> active_count_ = 0;

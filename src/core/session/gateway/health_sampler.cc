@@ -61,6 +61,7 @@ constexpr Duration kToleratedStallPerHeartbeat = 1200us;
 
 HealthSampler::HealthSampler(GatewayCore& core, GatewayIo& io, Timestamp now)
     : sample_time_(now), core_(core), io_(io), source_id_(core.get_health().create_source_id()), busy_time_(now) {
+  if (core_.get_health().get_session_count() == 0) core_.get_health().record_first_session(now);
   core_.get_health().add_session_count(is_active_, 1);
 }
 

@@ -1,5 +1,7 @@
 #include "core/session/gateway/move_planner.h"
 
+#include "core/protocol/rendezvous.h"
+
 namespace vuora {
 namespace {
 
@@ -25,7 +27,12 @@ ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uin
   expire_reservation(kNever);
   // When all gateways stall alike, one of them is the first to become degraded. One that has just started has observed
   // only a part of kHealthWindow, and needs a margin that is wider by the same factor.
-  const double observed_fraction = std::min(to_seconds(now - core_.get_start_time()) / to_seconds(kHealthWindow), 1.0);
+  // So does one that has just had its first session, unless the fleet is so small that it may be the only choice.
+  const FleetCounts fleet = core_.get_fleet().get_counts();
+  const Timestamp start_time = fleet.gateway_count > kMaxSmallFleetSize
+                                   ? core_.get_health().get_observation_start_time()
+                                   : core_.get_start_time();
+  const double observed_fraction = std::min(to_seconds(now - start_time) / to_seconds(kHealthWindow), 1.0);
   const double max_stall_fraction = kDegradedStallFraction * 2 / 3 * observed_fraction * observed_fraction;
   const bool is_healthy =
       !core_.get_health().is_degraded(now) && core_.get_uplink().get_health().stall_fraction <= max_stall_fraction;
@@ -33,6 +40,10 @@ ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uin
   if (request.cause == MoveCause::gateway_degraded && observed_fraction < kMinObservedFraction) return {};
   if (is_balancing_move(request.cause) && core_.get_health().is_on_probation(now)) return {};
   const UplinkLoad load = core_.get_load();
+  if (request.cause == MoveCause::count && !core_.get_count_balancer().acquire_arrival(
+                                               core_.get_active_session_count(), core_.get_fleet().get_counts(), now)) {
+    return {};
+  }
   if (is_balancing_move(request.cause) && !core_.get_balancer().admit_move(request, weight, load, now)) return {};
   if (!core_.acquire_session_slot()) return {};
   reservation_expiry_time_ = now + kReservationLifetime;
@@ -69,10 +80,18 @@ std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, W
                           status.offered_rate > share * kLimitedShareFraction;
   limited_second_count_ = std::clamp(limited_second_count_ + (is_limited ? 1 : -1), 0, kMinLimitedSecondCount);
   // The sessions' calls have random phases, which spreads the moves and their keyframes over one second.
-  if (!core_.is_draining() && (limited_second_count_ < kMinLimitedSecondCount || now < earliest_balancing_time_))
-    return std::nullopt;
   if (core_.is_draining()) return MoveRequest{.cause = MoveCause::drain};
+  if (now < earliest_balancing_time_) return std::nullopt;
+  const bool needs_rate = limited_second_count_ >= kMinLimitedSecondCount;
+  if (!needs_rate && !core_.get_count_balancer().acquire_departure(core_.get_active_session_count(),
+                                                                   core_.get_fleet().get_counts(), now)) {
+    return std::nullopt;
+  }
   request_expiry_time_ = now + kDestinationSearchTimeout + kReservationLifetime;
+  if (!needs_rate) {
+    return MoveRequest{
+        .cause = MoveCause::count, .offered_rate = std::min(status.offered_rate, max_rate), .permits_search = true};
+  }
   const WireRate recent_share = std::min(share_per_weight * status.weight, share);
   return MoveRequest{.cause = recent_share < kCongestedShare ? MoveCause::overload : MoveCause::rebalance,
                      .share = recent_share,

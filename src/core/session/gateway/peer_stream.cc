@@ -143,11 +143,12 @@ void PeerStream::poll_receipt(Timestamp now) {
 }
 
 void PeerStream::send_membership() {
-  const std::uint64_t digest = context_.core.get_membership_digest();
-  if (digest == 0 || digest == membership_digest_) return;
-  Membership membership = context_.core.get_membership(claims_.role);
-  membership_digest_ = membership.digest;
-  send_common_message(std::move(membership));
+  const FleetTable& fleet = context_.core.get_fleet();
+  const std::uint64_t version = fleet.get_member_version();
+  if (std::exchange(member_version_, version) == version) return;
+  Membership membership = fleet.create_membership(claims_.session_id, claims_.role);
+  if (std::exchange(membership_digest_, membership.digest) != membership.digest)
+    send_common_message(std::move(membership));
 }
 
 bool PeerStream::admit_message(PeerChannel channel, std::size_t size, Timestamp now) {

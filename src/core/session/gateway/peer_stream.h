@@ -101,6 +101,7 @@ class PeerStream {
   SocketAddress peer_address_;
   Duration hello_age_{};
   std::uint64_t membership_digest_ = 0;
+  std::uint64_t member_version_ = 0;  // Of the FleetTable from which that digest was last computed.
   bool is_policy_current_ = true;
   Timestamp resumption_token_time_;                                        // When the next one is due.
   std::vector<std::pair<std::uint64_t, LedgerReceipt>> pending_receipts_;  // With their ledger tickets.

@@ -19,6 +19,7 @@ namespace {
 constexpr std::uint64_t kFixedSeedCount = 40;
 constexpr std::uint64_t kWideSeedCount = 10;
 constexpr std::uint64_t kBottleneckSeedCount = 60;
+constexpr std::uint64_t kFleetSeedCount = 20;
 /// It takes about 50 s in the release build, and TSan makes a simulation 25 times as slow.
 constexpr std::uint64_t kSlowestSeed = kFirstBottleneckSeed + 19;
 
@@ -74,6 +75,8 @@ INSTANTIATE_TEST_SUITE_P(Wide, FaultSeedTest, testing::Range(kFirstWideSeed, kFi
 INSTANTIATE_TEST_SUITE_P(Bottleneck, FaultSeedTest,
                          testing::Range(kFirstBottleneckSeed, kFirstBottleneckSeed + kBottleneckSeedCount),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Fleet, FaultSeedTest, testing::Range(kFirstFleetSeed, kFirstFleetSeed + kFleetSeedCount),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Regression, FaultSeedTest, testing::ValuesIn(read_regression_seeds()),
                          testing::PrintToStringParamName());
 
@@ -96,7 +99,8 @@ TEST(FaultCaseTest, EveryKnownFailureIsReplayed) {
   for (const std::vector<std::string>& words : read_seed_file("known_failures.txt")) {
     const std::uint64_t seed = std::stoull(words.front());
     const bool is_in_range = seed <= kFixedSeedCount || seed - kFirstWideSeed < kWideSeedCount ||
-                             seed - kFirstBottleneckSeed < kBottleneckSeedCount;
+                             seed - kFirstBottleneckSeed < kBottleneckSeedCount ||
+                             seed - kFirstFleetSeed < kFleetSeedCount;
     EXPECT_TRUE(is_in_range || read_regression_seeds().contains(seed)) << "add " << seed << " to regressions.txt";
   }
 }

@@ -24,7 +24,7 @@ TEST(ConnectionSetTest, RedialsAtOnceOnlyAfterFirstRelease) {
   ConnectionSet<ClientSideConnection> connections(config, io, config.token);
   Timestamp now{1s};
   for (const int expected_dial_count : {1, 2, 2}) {
-    connections.require_gateway(0, now);
+    connections.require_gateway(0, DialPolicy::Payer::needed, now);
     EXPECT_EQ(io.dial_count, expected_dial_count);
     now += 2s;
     connections.release_standbys(nullptr, now);

@@ -186,7 +186,9 @@ TEST_F(DesktopSessionTest, ReportsAuthenticationFailureAndBacksOff) {
   run_for(20s);
 
   EXPECT_EQ(describe_state(), "refused authentication_failed");
-  EXPECT_NEAR(get_ranked_gateway(0).dial_count, 30, 10);
+  int dial_count = 0;
+  for (std::size_t rank = 0; rank < kGatewayCount; ++rank) dial_count += get_ranked_gateway(rank).dial_count;
+  EXPECT_NEAR(dial_count, 21, 3);
 }
 
 TEST_F(DesktopSessionTest, MovesOffSilentGatewayAndAccountsForEveryFrame) {

@@ -5,6 +5,7 @@
 
 #include "core/base/overloaded.h"
 #include "core/protocol/codec.h"
+#include "core/protocol/rendezvous.h"
 
 namespace vuora {
 namespace {
@@ -97,6 +98,20 @@ GatewayId FakeFleet::find_gateway_id(ConnectionHandle connection_handle) const {
                                 gateways_.begin());
 }
 
+Referral FakeFleet::refer_session(const ReferralRequest& request) const {
+  const std::vector<GatewayAddresses> addresses = list_addresses();
+  const bool takes_any_slot = request.need == ReferralNeed::slot || request.need == ReferralNeed::future_slot;
+  for (const std::size_t index : rank_gateways(session_id_, addresses)) {
+    const Availability availability = gateways_[index].availability;
+    const bool has_slot = availability != Availability::full && availability != Availability::draining;
+    if (std::ranges::count(request.excluded_ids, index) == 0 &&
+        (takes_any_slot ? has_slot : availability == Availability::available)) {
+      return {{addresses[index]}};
+    }
+  }
+  return {};
+}
+
 void FakeFleet::run_gateway(GatewayId gateway_id, DesktopSession& session) {
   FakeGateway& gateway = get_gateway(gateway_id);
   const ConnectionHandle connection_handle = gateway.connection_handle;
@@ -162,6 +177,7 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
       [](UnknownMessage /*message*/) { ADD_FAILURE() << "the desktop sent an unknown message"; },
       [&](const TokenRenewal& /*renewal*/) { ++gateway.renewal_count; },
       [&](const Close& close) { close_connections(gateway, close); },
+      [&](const ReferralRequest& request) { gateway.outbox.emplace_back(refer_session(request)); },
       [&](const CursorUpdate& update) { gateway.cursor_indexes.push_back(update.index); }};
   std::visit(handle_message, decoder.decode_value<DesktopToGateway>().value());
 }

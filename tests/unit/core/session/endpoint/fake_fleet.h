@@ -65,6 +65,8 @@ class FakeFleet : public EndpointIo {
 
  private:
   [[nodiscard]] GatewayId find_gateway_id(ConnectionHandle connection_handle) const;
+  /// Names the best-ranked gateway that qualifies.
+  [[nodiscard]] Referral refer_session(const ReferralRequest& request) const;
   void run_gateway(GatewayId gateway_id, DesktopSession& session);
   void handle_record(GatewayId gateway_id, ByteView record);
   void handle_peer_message(FakeGateway& gateway, const PeerMessage& message);

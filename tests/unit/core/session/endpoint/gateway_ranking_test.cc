@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace vuora {
 namespace {
@@ -26,10 +27,24 @@ TEST(GatewayRankingTest, ScattersOneGatewaysSessionsOverTheFleet) {
   for (const auto& [gateway_id, count] : standby_counts) EXPECT_NEAR(count, 1'000, 120) << gateway_id;
 }
 
+TEST(GatewayRankingTest, RanksEachZoneAmongTheFirstThree) {
+  for (SessionId session_id = 0; session_id < 100; ++session_id) {
+    EndpointConfig config = create_config(session_id, 15);
+    const std::optional<GatewayId> first_id = GatewayRanking(config, Role::client).get_entries()[0].target.gateway_id;
+    for (GatewayAddresses& gateway : config.gateways) gateway.zone = std::to_string(gateway.gateway_id % 3);
+    const GatewayRanking ranking(config, Role::client);
+
+    const auto entries = ranking.get_entries();
+    EXPECT_EQ(entries[0].target.gateway_id, first_id);
+    EXPECT_EQ(std::set({entries[0].zone, entries[1].zone, entries[2].zone}).size(), 3);
+  }
+}
+
 TEST(GatewayRankingTest, KeepsABoundedNumberOfFormerMembersLast) {
   const EndpointConfig config = create_config(7, 40);
   GatewayRanking ranking(config, Role::desktop);
-  ranking.set_gateways(std::span(config.gateways).last(1));
+  ranking.set_gateways(std::span(config.gateways).first(16), Timestamp{});
+  ranking.set_gateways(std::span(config.gateways).last(1), Timestamp{});
 
   const auto entries = ranking.get_entries();
   ASSERT_EQ(entries.size(), 17);
@@ -40,7 +55,8 @@ TEST(GatewayRankingTest, KeepsABoundedNumberOfFormerMembersLast) {
 TEST(GatewayRankingTest, KeepsTheFormerMembersThatLeftLast) {
   const EndpointConfig config = create_config(7, 40);
   GatewayRanking ranking(config, Role::desktop);
-  for (std::size_t count = 39; count > 0; --count) ranking.set_gateways(std::span(config.gateways).last(count));
+  for (std::size_t count = 39; count > 0; --count)
+    ranking.set_gateways(std::span(config.gateways).last(count), Timestamp{});
 
   ASSERT_EQ(ranking.get_entries().size(), 17);
   for (const GatewayRanking::Entry& entry : ranking.get_entries()) EXPECT_GE(entry.target.gateway_id, 40 - 17);
@@ -62,8 +78,8 @@ TEST(GatewayRankingTest, KeepsBoundedBackoffAcrossMembershipChange) {
   const EndpointConfig config = create_config(7, 1);
   GatewayRanking ranking(config, Role::client);
   for (int count = 0; count < 100; ++count) ranking.record_failure({.gateway_id = 0}, Timestamp{});
-  ranking.set_gateways(config.gateways);
-  ranking.set_gateways({});
+  ranking.set_gateways(config.gateways, Timestamp{});
+  ranking.set_gateways({}, Timestamp{});
 
   ASSERT_EQ(ranking.get_entries().size(), 1);
   EXPECT_GE(ranking.get_entries()[0].retry_time, Timestamp{500ms});

@@ -14,14 +14,14 @@
 namespace vuora {
 namespace {
 
-std::vector<GatewayId> rank_gateways(GatewayId gateway_count) {
+std::vector<GatewayId> list_ranked_ids(GatewayId gateway_count) {
   std::vector<GatewayId> ranked_ids(gateway_count);
   std::iota(ranked_ids.begin(), ranked_ids.end(), GatewayId{0});
   std::ranges::sort(ranked_ids, std::greater{}, std::bind_front(compute_rendezvous_score, 1));
   return ranked_ids;
 }
 
-GatewayId find_lowest_ranked_gateway(GatewayId gateway_count) { return rank_gateways(gateway_count).back(); }
+GatewayId find_lowest_ranked_gateway(GatewayId gateway_count) { return list_ranked_ids(gateway_count).back(); }
 
 /// Returns the longest time that a session in a full fleet takes to use a slot of its lowest-ranked gateway.
 Duration measure_free_slot_delay(GatewayId gateway_count) {
@@ -42,13 +42,9 @@ Duration measure_free_slot_delay(GatewayId gateway_count) {
   return max_delay;
 }
 
-TEST(GatewaySearchTest, WaitingSessionUsesAFreeSlotAtOnce) { EXPECT_LT(measure_free_slot_delay(8), 2s); }
-
-TEST(GatewaySearchTest, KnownBugWaitingSessionUsesAFreeSlotOfALargeFleetLate) {
-  const Duration delay = measure_free_slot_delay(12);
-
-  EXPECT_LT(delay, 12s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 2s), "delay");
+TEST(GatewaySearchTest, WaitingSessionUsesAFreeSlotAtOnce) {
+  for (const GatewayId gateway_count : {4, 8, 20})
+    EXPECT_LT(measure_free_slot_delay(gateway_count), 2s) << gateway_count;
 }
 
 /// Returns whether a session in a full fleet has taken a slot of its lowest-ranked gateway 2 s after its release.
@@ -101,14 +97,14 @@ Duration measure_meeting_delay(Duration client_delay) {
 
 TEST(GatewaySearchTest, EndsMeetIfTheClientReachesNoTopRankedGateway) { EXPECT_LT(measure_meeting_delay(20s), 31s); }
 
-TEST(GatewaySearchTest, ClientWithManyConnectionsReturnsToTheTopRankedGateways) {
+TEST(GatewaySearchTest, SearchingClientReturnsToTheTopRankedGateways) {
   constexpr GatewayId kGatewayCount = 20;
   TestFleet fleet(kGatewayCount);
   FleetClient& client = fleet.start_client();
-  const std::vector<GatewayId> ranked_ids = rank_gateways(kGatewayCount);
+  const std::vector<GatewayId> ranked_ids = list_ranked_ids(kGatewayCount);
   client.refusing_gateway_ids.insert(ranked_ids.begin(), ranked_ids.begin() + 4);
   fleet.run_for(10s);
-  ASSERT_GE(client.get_connection_count(), 14);
+  ASSERT_GE(client.get_connection_count(), 1);
 
   client.refusing_gateway_ids.clear();
   fleet.start_desktop();
@@ -117,16 +113,15 @@ TEST(GatewaySearchTest, ClientWithManyConnectionsReturnsToTheTopRankedGateways) 
   EXPECT_EQ(client.last_event.state, SessionState::active);
 }
 
-TEST(GatewaySearchTest, ClientWithManyConnectionsDialsTheDesktopsCandidates) {
+TEST(GatewaySearchTest, ClientDialsACandidateThatItsMembershipLacks) {
   constexpr GatewayId kGatewayCount = 22;
   TestFleet fleet(kGatewayCount);
-  const std::vector<GatewayId> ranked_ids = rank_gateways(kGatewayCount);
+  const std::vector<GatewayId> ranked_ids = list_ranked_ids(kGatewayCount);
   for (const GatewayId gateway_id : std::span(ranked_ids).first(16)) {
     fleet.get_gateway(gateway_id).get_core().start_drain();
   }
   const FleetClient& client = fleet.start_client();
   fleet.run_for(10s);
-  ASSERT_EQ(client.get_connection_count(), 16);
 
   fleet.start_desktop();
   fleet.run_for(2s);
@@ -170,37 +165,30 @@ TEST(GatewaySearchTest, FailedSeedIsDialledAfterTheOtherSeeds) {
   EXPECT_EQ(addresses, (std::vector<std::string>{"second", "third", "first"}));
 }
 
-TEST(GatewaySearchTest, KnownBugRunningSessionKeepsDiallingAFullFleet) {
+TEST(GatewaySearchTest, RunningSessionDoesNotDialAFullFleet) {
   constexpr GatewayId kGatewayCount = 6;
   TestFleet fleet(kGatewayCount, 1);
-  const std::vector<GatewayId> ranked_ids = rank_gateways(kGatewayCount);
+  const std::vector<GatewayId> ranked_ids = list_ranked_ids(kGatewayCount);
   for (const GatewayId gateway_id : std::span(ranked_ids).subspan(1)) {
     ASSERT_TRUE(fleet.get_gateway(gateway_id).get_core().acquire_session_slot());
   }
-  fleet.start_desktop();
+  const FleetDesktop& desktop = fleet.start_desktop();
   const FleetClient& client = fleet.start_client();
-  fleet.run_for(5s);
-  const FakeLedger& ledger = fleet.get_gateway(ranked_ids.back()).get_ledger();
-  const std::size_t slot_count = ledger.slot_count;
 
-  fleet.run_for(12s);
+  fleet.run_for(17s);
 
   EXPECT_EQ(client.last_event.state, SessionState::active);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.slot_count, slot_count), "slot_count");
+  EXPECT_EQ(desktop.dial_count + client.dial_count, 4);
 }
 
 TEST(GatewaySearchTest, WaitingDesktopReturnsToReleasedGatewaysWhenItsOwnDrain) {
   constexpr GatewayId kGatewayCount = 7;
   TestFleet fleet(kGatewayCount);
   const FleetDesktop& desktop = fleet.start_desktop();
-  for (const std::size_t connection_count : {std::size_t{kGatewayCount}, std::size_t{4}}) {
-    const Timestamp deadline = fleet.get_time() + 15s;
-    while (desktop.get_connection_count() != connection_count && fleet.get_time() < deadline) fleet.run_for(10ms);
-    ASSERT_EQ(desktop.get_connection_count(), connection_count);
-  }
+  fleet.run_for(12s);
+  ASSERT_GE(desktop.dial_count, kGatewayCount);
 
-  // The first connection that an end releases, here the fifth, has no back-off.
-  const std::vector<GatewayId> ranked_ids = rank_gateways(kGatewayCount);
+  const std::vector<GatewayId> ranked_ids = list_ranked_ids(kGatewayCount);
   for (const GatewayId gateway_id : std::span(ranked_ids).first(5)) {
     fleet.get_gateway(gateway_id).get_core().start_drain();
   }

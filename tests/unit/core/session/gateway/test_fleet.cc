@@ -25,6 +25,7 @@ void FleetEnd::reset_streams(GatewayId gateway_id) {
 
 void FleetEnd::open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
                                DialRequest /*request*/) {
+  ++dial_count;
   dials_[connection_handle] = {static_cast<GatewayId>(std::stoi(address)), token};
 }
 
@@ -122,6 +123,7 @@ FleetClient& TestFleet::start_client() {
 
 void TestFleet::run_for(Duration duration) {
   for (const Timestamp end_time = get_time() + duration; get_time() < end_time;) {
+    if (get_time().time_since_epoch() % 500ms == 0ms) spread_loads();
     for (Host& host : hosts_) run_host(host);
     for (FleetClient& client : clients) run_end(client);
     for (FleetDesktop& desktop : desktops) {
@@ -133,6 +135,15 @@ void TestFleet::run_for(Duration duration) {
                            get_time());
     }
   }
+}
+
+void TestFleet::spread_loads() {
+  std::vector<FleetEntry> entries;
+  for (GatewayId gateway_id = 0; gateway_id < hosts_.size(); ++gateway_id) {
+    entries.push_back({.addresses = {gateway_id, std::to_string(gateway_id), std::to_string(gateway_id)},
+                       .load = get_gateway(gateway_id).get_core().get_coarse_load(get_time())});
+  }
+  for (Host& host : hosts_) host.gateway.get_core().set_membership(entries);
 }
 
 void TestFleet::reset_streams(GatewayId gateway_id) {

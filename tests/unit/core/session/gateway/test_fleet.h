@@ -26,6 +26,7 @@ class FleetEnd : public EndpointIo {
   /// Resets them at this end only, as a NAT does that has forgotten them.
   void reset_streams(GatewayId gateway_id);
 
+  std::size_t dial_count = 0;
   bool is_paused = false;
   bool is_link_down = false;
   bool is_tunnelled = false;         // Its datagrams travel in its streams.
@@ -143,6 +144,7 @@ class TestFleet {
 
   [[nodiscard]] EndpointConfig create_config(Role role, const FleetEnd& end) const;
   [[nodiscard]] static bool is_blocked(const Host& host, const FleetEnd& end);
+  void spread_loads();
   void run_end(FleetEnd& end);
   void run_host(Host& host) const;
 

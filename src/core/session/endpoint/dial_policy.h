@@ -1,0 +1,54 @@
+#pragma once
+
+#include "core/session/endpoint/dial_budget.h"
+#include "core/session/endpoint/gateway_ranking.h"
+
+namespace vuora {
+
+/// What an end has, which decides how eagerly it dials.
+struct DialSituation {
+  DialPurpose purpose = DialPurpose::login;
+  std::size_t queued_dial_count = 0;  // See EndpointIo::is_dial_queued.
+  bool has_answering_gateway = false;
+  /// The end is in contact with the other one, and a gateway other than the primary answers.
+  bool has_spare_gateway = false;
+};
+
+/// Decides whether an end may dial a gateway now: by that gateway's back-off, and by the end's budget.
+class DialPolicy {
+ public:
+  /// Which budget pays for a dial. A `prepaid` one is paced otherwise: by a referral, a walk or the desktop.
+  enum class Payer : std::uint8_t { needed, optional, prepaid };
+
+  DialPolicy(const EndpointConfig& config, Role role)
+      : ranking_(config, role), budget_(config.token.claims.session_id) {}
+
+  [[nodiscard]] GatewayRanking& get_ranking() { return ranking_; }
+  /// An end needs neither a budget nor referrals in a small fleet.
+  [[nodiscard]] bool is_fleet_small() const { return ranking_.get_known_count() <= kMaxSmallFleetSize; }
+  /// Returns whether several hosts have reset their connections, and no gateway has answered since.
+  [[nodiscard]] bool is_fleet_restarting() const { return is_fleet_restarting_; }
+  /// Returns whether the fleet restarts, or an earlier dial still waits in a gateway.
+  [[nodiscard]] bool is_fleet_unresponsive() const { return is_fleet_restarting_ || situation_.queued_dial_count > 0; }
+  [[nodiscard]] bool has_spare_in_large_fleet() const { return situation_.has_spare_gateway && !is_fleet_small(); }
+  [[nodiscard]] DialPurpose get_purpose() const { return situation_.purpose; }
+
+  void set_situation(const DialSituation& situation, Timestamp now);
+  [[nodiscard]] bool permits_dial(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const;
+  /// An optional dial of a gateway whose last one failed is free, because the back-off bounds those.
+  void record_dial(GatewayRanking::Entry& entry, Payer payer, Timestamp now);
+  /// The host of `target` has reset or refused a connection.
+  void record_reset(const DialTarget& target, Timestamp now);
+  void record_busy_gateway(const DialTarget& target, Duration retry_delay, Timestamp now);
+  void record_handshake(Timestamp now);
+
+ private:
+  GatewayRanking ranking_;
+  DialBudget budget_;
+  DialSituation situation_;
+  bool is_fleet_restarting_ = false;
+  Timestamp restart_time_;
+  bool has_new_reset_ = false;
+};
+
+}  // namespace vuora
