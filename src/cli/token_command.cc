@@ -34,6 +34,7 @@ CommandAction define_token_options(CLI::App& command) {
   command.add_option("--max-mbps", request.max_mbps, "Limit on the wire rate to the client")
       ->check(CLI::Range(kMinRateLimit.to_mbps(), kMaxRateLimit.to_mbps()))
       ->needs(session);
+  command.add_option("--zone", request.zone, "Zone in which the session starts if it can")->needs(session);
   add_integer_option<std::int64_t>(command, "--lifetime-s", request.lifetime_s, "Time until the token expires")
       ->default_str(std::to_string(request.lifetime_s));
   add_path_option(command, "--key-file", options->key_file, "Sign with this cluster key file, without a gateway")

@@ -4,7 +4,8 @@
 
 namespace vuora {
 
-std::vector<std::size_t> rank_gateways(SessionId session_id, std::span<const GatewayAddresses> gateways) {
+std::vector<std::size_t> rank_gateways(SessionId session_id, std::span<const GatewayAddresses> gateways,
+                                       std::optional<std::uint32_t> preferred_zone_hash) {
   struct Candidate {
     std::uint64_t score = 0;
     std::size_t index = 0;
@@ -14,6 +15,12 @@ std::vector<std::size_t> rank_gateways(SessionId session_id, std::span<const Gat
   for (std::size_t index = 0; index < gateways.size(); ++index) {
     candidates[index] = {compute_rendezvous_score(session_id, gateways[index].gateway_id), index};
   }
+  Candidate* preferred = nullptr;
+  for (Candidate& candidate : preferred_zone_hash ? std::span(candidates) : std::span<Candidate>()) {
+    if (preferred != nullptr && candidate.score < preferred->score) continue;
+    if (compute_zone_hash(gateways[candidate.index].zone) == preferred_zone_hash) preferred = &candidate;
+  }
+  if (preferred != nullptr) preferred->score = UINT64_MAX;
   const auto ranked_end = std::ranges::next(candidates.begin(), kRankedGatewayCount, candidates.end());
   std::ranges::partial_sort(candidates, ranked_end, std::greater{}, &Candidate::score);
   candidates.erase(ranked_end, candidates.end());

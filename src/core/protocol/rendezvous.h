@@ -27,13 +27,20 @@ inline constexpr std::size_t kMaxSmallFleetSize = 4;
   return mix_bits(mix_bits(session_id) + gateway_id);
 }
 
+[[nodiscard]] constexpr std::uint32_t compute_zone_hash(std::string_view zone) {
+  std::uint64_t hash = 0;
+  for (const char character : zone) hash = mix_bits(hash + static_cast<std::uint8_t>(character));
+  return static_cast<std::uint32_t>(hash);
+}
+
 /// A gateway without a zone shares none.
 [[nodiscard]] inline bool is_same_zone(std::string_view zone, std::string_view other_zone) {
   return !zone.empty() && zone == other_zone;
 }
 
 /// Returns the indexes of the kRankedGatewayCount `gateways` with the highest scores. The best of each zone come first,
-/// then the second best of each, and so on.
-[[nodiscard]] std::vector<std::size_t> rank_gateways(SessionId session_id, std::span<const GatewayAddresses> gateways);
+/// then the second best of each, and so on. The best of a preferred zone precedes all.
+[[nodiscard]] std::vector<std::size_t> rank_gateways(SessionId session_id, std::span<const GatewayAddresses> gateways,
+                                                     std::optional<std::uint32_t> preferred_zone_hash = std::nullopt);
 
 }  // namespace vuora

@@ -34,7 +34,7 @@ std::optional<std::string> find_claim_error(const TokenClaims& claims) {
 }
 
 /// The encoded form of TokenClaims. Its times are plain integers, because the decoder limits a WallTime to the year
-/// 2043. Nothing, an admission time, or a 0 and ExtendedClaims follows it.
+/// 2043. Nothing, an admission time, or a 0 and ExtendedClaims follows it. A preferred zone's hash may follow those.
 struct EncodedClaims {
   std::uint32_t key_id;
   SessionId session_id;
@@ -116,9 +116,10 @@ ByteVector encode_token_body(const TokenClaims& claims, const ByteVector& sealed
   ExtendedClaims extended{
       .max_rate = claims.max_rate, .sealed_claims = sealed_claims, .policy_version = claims.policy_version};
   if (claims.admission_time) extended.admission_time_ns = claims.admission_time->time_since_epoch().count();
-  if (claims.max_rate || claims.policy_version || !sealed_claims.empty()) {
+  if (claims.max_rate || claims.policy_version || claims.preferred_zone_hash || !sealed_claims.empty()) {
     encode_value(0, bytes);
     encode_value(extended, bytes);
+    if (claims.preferred_zone_hash) encode_value(*claims.preferred_zone_hash, bytes);
   } else if (extended.admission_time_ns) {
     encode_value(*extended.admission_time_ns, bytes);
   }
@@ -130,9 +131,16 @@ std::optional<Token> decode_token_body(ByteView bytes) {
   Decoder decoder(bytes);
   const std::optional<EncodedClaims> encoded = decoder.decode_value<EncodedClaims>();
   std::optional<ExtendedClaims> extended = ExtendedClaims{};
+  std::optional<std::uint32_t> zone_hash;
   if (!decoder.get_remaining_bytes().empty()) {
     extended->admission_time_ns = decoder.decode_value<std::int64_t>().value_or(-1);
-    if (extended->admission_time_ns == 0) extended = decoder.decode_value<ExtendedClaims>();
+    if (extended->admission_time_ns == 0) {
+      extended = decoder.decode_value<ExtendedClaims>();
+      if (!decoder.get_remaining_bytes().empty()) {
+        zone_hash = decoder.decode_value<std::uint32_t>();
+        if (!zone_hash) return std::nullopt;
+      }
+    }
   }
   if (!encoded || !extended || extended->admission_time_ns.value_or(1) <= 0 || !decoder.get_remaining_bytes().empty() ||
       (!extended->sealed_claims.empty() && extended->sealed_claims.size() != kSealedClaimsSize)) {
@@ -146,7 +154,8 @@ std::optional<Token> decode_token_body(ByteView bytes) {
                          .issue_time = WallTime{Duration{encoded->issue_time_ns}},
                          .expiry_time = WallTime{Duration{encoded->expiry_time_ns}},
                          .max_rate = extended->max_rate,
-                         .policy_version = extended->policy_version},
+                         .policy_version = extended->policy_version,
+                         .preferred_zone_hash = zone_hash},
               .sealed_claims = std::move(extended->sealed_claims)};
   if (extended->admission_time_ns) token.claims.admission_time = WallTime{Duration{*extended->admission_time_ns}};
   if (find_claim_error(token.claims)) return std::nullopt;

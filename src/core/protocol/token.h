@@ -41,6 +41,8 @@ struct TokenClaims {
   std::optional<WireRate> max_rate;
   /// The issuer's version. Later changes apply to the token. Unset if the issuer had no policy table.
   std::optional<PolicyVersion> policy_version;
+  /// The compute_zone_hash of the zone in which the session starts if it can. A name would not fit the sealed claims.
+  std::optional<std::uint32_t> preferred_zone_hash;
 
   bool operator==(const TokenClaims&) const = default;
 };

@@ -44,6 +44,7 @@ void request_tokens(AdminClient& client, const TokenRequest& request, const Toke
   Json body{{"session_id", request.session_id}, {"account", request.account}, {"lifetime_s", request.lifetime_s}};
   if (request.role) body["role"] = get_enum_name(*request.role);
   if (request.weight) body["weight"] = *request.weight;
+  if (!request.zone.empty()) body["zone"] = request.zone;
   // JSON would turn NaN into null, which means no limit.
   if (request.max_mbps) body["max_mbps"] = std::isnan(*request.max_mbps) ? Json("nan") : Json(*request.max_mbps);
   print_tokens(client.send_post("/v1/tokens", body), output);

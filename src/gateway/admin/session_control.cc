@@ -61,13 +61,14 @@ HttpRoutes SessionControl::create_routes() {
 Json SessionControl::issue_tokens(const HttpRequest& request) const {
   service_.wait_for_missed_changes();
   require_synchronized(policy_);
-  const RequestFields fields(request, {"session_id", "account", "role", "weight", "lifetime_s", "max_mbps"});
+  const RequestFields fields(request, {"session_id", "account", "role", "weight", "lifetime_s", "max_mbps", "zone"});
   fields.require_field("session_id");
   TokenRequest tokens{.session_id = *fields.read_integer("session_id", 0, UINT64_MAX),
                       .account = fields.read_string("account").value_or(""),
                       .weight = fields.read_integer("weight", 1, kMaxWeight),
                       .lifetime_s = read_lifetime(fields),
-                      .max_mbps = fields.read_number("max_mbps")};
+                      .max_mbps = fields.read_number("max_mbps"),
+                      .zone = fields.read_string("zone").value_or("")};
   if (const std::optional<std::string> role = fields.read_string("role")) {
     tokens.role = parse_enum<Role>(*role);
     if (!tokens.role) throw InputError(R"(role must be "desktop" or "client")");

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/error.h"
+#include "core/protocol/rendezvous.h"
 
 namespace vuora {
 
@@ -27,6 +28,7 @@ Json issue_session_tokens(const ClusterKey& key, const TokenRequest& request, Wa
                        .expiry_time = compute_expiry_time(issue_time, request.lifetime_s),
                        .policy_version = request.policy_version};
     if (request.max_mbps) claims.max_rate = WireRate::from_mbps(*request.max_mbps);
+    if (!request.zone.empty()) claims.preferred_zone_hash = compute_zone_hash(request.zone);
     tokens.push_back(describe_token(issue_token(key, claims)));
   }
   return tokens;

@@ -18,6 +18,7 @@ struct TokenRequest {
   std::int64_t lifetime_s = kDefaultTokenLifetime.count();
   std::optional<double> max_mbps;
   std::optional<PolicyVersion> policy_version;
+  std::string zone;  // The preferred one; empty for none.
 };
 
 /// Throws InputError unless `lifetime_s` is positive and at most kMaxTokenLifetime.

@@ -19,6 +19,7 @@ constexpr std::ptrdiff_t kMaxUnrankedCount = 16;
 
 GatewayRanking::GatewayRanking(const EndpointConfig& config, Role role)
     : session_id_(config.token.claims.session_id),
+      preferred_zone_hash_(config.token.claims.preferred_zone_hash),
       role_(role),
       preferred_gateway_(config.preferred_gateway),
       jitter_generator_(mix_bits(config.seed)) {
@@ -32,7 +33,7 @@ GatewayRanking::GatewayRanking(const EndpointConfig& config, Role role)
 void GatewayRanking::set_gateways(std::span<const GatewayAddresses> gateways, Timestamp now) {
   if (gateways.empty()) return;
   ++list_count_;
-  const std::vector<std::size_t> indexes = rank_gateways(session_id_, gateways);
+  const std::vector<std::size_t> indexes = rank_gateways(session_id_, gateways, preferred_zone_hash_);
   std::uint64_t min_score = UINT64_MAX;
   for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
     const GatewayAddresses& gateway = gateways[indexes[rank]];

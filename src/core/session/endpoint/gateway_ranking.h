@@ -63,6 +63,7 @@ class GatewayRanking {
   [[nodiscard]] Duration draw_jitter(Duration duration);
 
   SessionId session_id_;
+  std::optional<std::uint32_t> preferred_zone_hash_;
   Role role_;
   std::optional<GatewayId> preferred_gateway_;
   std::vector<Entry> entries_;

@@ -58,12 +58,12 @@ FleetCounts FleetTable::get_counts() const {
   return counts_;
 }
 
-Membership FleetTable::create_membership(SessionId session_id, Role role) const {
+Membership FleetTable::create_membership(const TokenClaims& claims) const {
   Membership membership;
   {
     const std::scoped_lock lock(mutex_);
-    for (const std::size_t index : rank_gateways(session_id, gateways_))
-      membership.gateways.push_back(get_addresses(index, role));
+    for (const std::size_t index : rank_gateways(claims.session_id, gateways_, claims.preferred_zone_hash))
+      membership.gateways.push_back(get_addresses(index, claims.role));
   }
   ByteVector encoding;
   encode_value(membership.gateways, encoding);
@@ -71,12 +71,12 @@ Membership FleetTable::create_membership(SessionId session_id, Role role) const 
   return membership;
 }
 
-std::vector<GatewayAddresses> FleetTable::find_redirect(SessionId session_id, Role role) const {
+std::vector<GatewayAddresses> FleetTable::find_redirect(const TokenClaims& claims) const {
   const std::scoped_lock lock(mutex_);
   std::vector<GatewayAddresses> gateways;
-  for (const std::size_t index : rank_gateways(session_id, gateways_)) {
+  for (const std::size_t index : rank_gateways(claims.session_id, gateways_, claims.preferred_zone_hash)) {
     if (gateways_[index].gateway_id == own_id_) return {};
-    gateways.push_back(get_addresses(index, role));
+    gateways.push_back(get_addresses(index, claims.role));
     if (gateways.size() == kRedirectGatewayCount) return gateways;
   }
   return {};
@@ -94,14 +94,14 @@ Referral FleetTable::find_addresses(const AddressRequest& request) const {
   return referral;
 }
 
-Referral FleetTable::refer_session(SessionId session_id, const ReferralRequest& request, Timestamp now) {
+Referral FleetTable::refer_session(const TokenClaims& claims, const ReferralRequest& request, Timestamp now) {
   const std::span excluded_ids(request.excluded_ids.data(),
                                std::min(request.excluded_ids.size(), ReferralRequest::kMaxExcludedCount));
   const bool is_for_standby = request.need == ReferralNeed::standby;
   const std::scoped_lock lock(mutex_);
   std::vector<std::size_t> indexes;
   if (is_for_standby) {
-    indexes = rank_gateways(session_id, gateways_);
+    indexes = rank_gateways(claims.session_id, gateways_, claims.preferred_zone_hash);
     indexes.resize(std::min(indexes.size(), kStandbyCandidateCount));
   } else {
     indexes.resize(gateways_.size());
@@ -111,7 +111,7 @@ Referral FleetTable::refer_session(SessionId session_id, const ReferralRequest& 
   // The lowest come first. The least of exponential variates is each one's with a probability in proportion to its
   // rate.
   std::vector<std::tuple<bool, bool, double, std::size_t>> candidates;
-  const std::uint64_t draw_seed = mix_bits(session_id) + ++draw_count_;
+  const std::uint64_t draw_seed = mix_bits(claims.session_id) + ++draw_count_;
   for (const std::size_t index : indexes) {
     const GatewayAddresses& gateway = gateways_[index];
     const double room = compute_room(index, request.need);

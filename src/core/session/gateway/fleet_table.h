@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "core/protocol/gateway_load.h"
+#include "core/protocol/token.h"
 #include "core/session/gateway/count_balancer.h"
 
 namespace vuora {
@@ -20,13 +21,13 @@ class FleetTable {
   [[nodiscard]] std::uint64_t get_member_version() const { return member_version_; }
   [[nodiscard]] FleetCounts get_counts() const;
 
-  [[nodiscard]] Membership create_membership(SessionId session_id, Role role) const;
+  [[nodiscard]] Membership create_membership(const TokenClaims& claims) const;
   /// Returns the session's first choices of primary and standby, unless this gateway is one of them.
-  [[nodiscard]] std::vector<GatewayAddresses> find_redirect(SessionId session_id, Role role) const;
+  [[nodiscard]] std::vector<GatewayAddresses> find_redirect(const TokenClaims& claims) const;
   [[nodiscard]] Referral find_addresses(const AddressRequest& request) const;
   /// Draws gateways in proportion to their room, at a rate in proportion to the fleet's. So one free slot does not
   /// attract every waiting session.
-  [[nodiscard]] Referral refer_session(SessionId session_id, const ReferralRequest& request, Timestamp now);
+  [[nodiscard]] Referral refer_session(const TokenClaims& claims, const ReferralRequest& request, Timestamp now);
 
  private:
   [[nodiscard]] GatewayAddresses get_addresses(std::size_t index, Role role) const;

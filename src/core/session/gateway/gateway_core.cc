@@ -15,7 +15,7 @@ GatewayCore::GatewayCore(const GatewayCoreConfig& config, const AccessPolicy& po
 
 std::optional<DialRefusal> GatewayCore::admit_dial(const TokenClaims& claims, DialRequest request, Timestamp now) {
   if (request.accepts_redirect) {
-    std::vector<GatewayAddresses> gateways = fleet_.find_redirect(claims.session_id, claims.role);
+    std::vector<GatewayAddresses> gateways = fleet_.find_redirect(claims);
     if (!gateways.empty()) return DialRefusal{.reason = RefusalReason::redirect, .gateways = std::move(gateways)};
   }
   const std::scoped_lock lock(admission_mutex_);

@@ -54,25 +54,25 @@ bool GatewaySession::handle_common_message(SessionPeer& peer, const Variant& mes
   if (peer_message != nullptr) return forwarder_.forward_message(peer, *peer_message, get_flow(), now);
   peers_.request_maintenance(now);
   const auto is_admitted = [&] { return peer.stream.admit_message(PeerChannel::control, size, now); };
-  std::visit(
-      Overloaded{[&](const Hello& hello) { peers_.attach_peer(peer, hello, now); },
-                 [&](const Close& request) { peers_.handle_close_request(peer, request.reason, now); },
-                 [&](const TokenRenewal& renewal) {
-                   if (is_admitted()) peer.stream.handle_renewal(renewal);
-                 },
-                 [&](const LedgerHandover& handover) {
-                   if (is_admitted()) peer.stream.handle_handover(handover, now);
-                 },
-                 [&](const ReferralRequest& request) {
-                   if (is_admitted())
-                     peer.stream.send_common_message(context_.core.get_fleet().refer_session(get_id(), request, now));
-                 },
-                 [&](const AddressRequest& request) {
-                   if (is_admitted())
-                     peer.stream.send_common_message(context_.core.get_fleet().find_addresses(request));
-                 },
-                 [](const auto&) {}},
-      message);
+  std::visit(Overloaded{[&](const Hello& hello) { peers_.attach_peer(peer, hello, now); },
+                        [&](const Close& request) { peers_.handle_close_request(peer, request.reason, now); },
+                        [&](const TokenRenewal& renewal) {
+                          if (is_admitted()) peer.stream.handle_renewal(renewal);
+                        },
+                        [&](const LedgerHandover& handover) {
+                          if (is_admitted()) peer.stream.handle_handover(handover, now);
+                        },
+                        [&](const ReferralRequest& request) {
+                          if (is_admitted())
+                            peer.stream.send_common_message(
+                                context_.core.get_fleet().refer_session(peer.stream.get_claims(), request, now));
+                        },
+                        [&](const AddressRequest& request) {
+                          if (is_admitted())
+                            peer.stream.send_common_message(context_.core.get_fleet().find_addresses(request));
+                        },
+                        [](const auto&) {}},
+             message);
   return true;
 }
 

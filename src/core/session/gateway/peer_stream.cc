@@ -146,7 +146,7 @@ void PeerStream::send_membership() {
   const FleetTable& fleet = context_.core.get_fleet();
   const std::uint64_t version = fleet.get_member_version();
   if (std::exchange(member_version_, version) == version) return;
-  Membership membership = fleet.create_membership(claims_.session_id, claims_.role);
+  Membership membership = fleet.create_membership(claims_);
   if (std::exchange(membership_digest_, membership.digest) != membership.digest)
     send_common_message(std::move(membership));
 }

@@ -78,7 +78,8 @@ TEST(TokenTest, IdentityCarriesTheLargestClaims) {
                                         .expiry_time = WallTime::max(),
                                         .admission_time = WallTime::max(),
                                         .max_rate = kMaxRateLimit,
-                                        .policy_version = PolicyVersion{INT64_MAX, INT64_MIN}});
+                                        .policy_version = PolicyVersion{INT64_MAX, INT64_MIN},
+                                        .preferred_zone_hash = ~0U});
   const Token opened = open_identity(key, encode_identity(parse_token(format_token(token)).value())).value();
   EXPECT_EQ(opened.claims, token.claims);
   EXPECT_EQ(opened.pre_shared_key, token.pre_shared_key);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "core/protocol/rendezvous.h"
 
@@ -25,7 +26,8 @@ std::vector<FleetEntry> create_fleet_entries(GatewayId gateway_count, std::uint3
 std::map<GatewayId, int> count_referrals(FleetTable& table, const ReferralRequest& request, int request_count) {
   std::map<GatewayId, int> counts;
   for (int index = 0; index < request_count; ++index) {
-    const Referral referral = table.refer_session(index, request, Timestamp{10s} + (1000ms * index / request_count));
+    const Referral referral = table.refer_session({.session_id = static_cast<SessionId>(index)}, request,
+                                                  Timestamp{10s} + (1000ms * index / request_count));
     if (!referral.gateways.empty()) ++counts[referral.gateways[0].gateway_id];
   }
   return counts;
@@ -38,23 +40,40 @@ TEST(FleetTableTest, MembershipIsBoundedAndFewSessionsLearnOfAChange) {
   after.set_entries(create_fleet_entries(999, 20));
   int changed_count = 0;
   for (SessionId session_id = 0; session_id < 1'000; ++session_id) {
-    const Membership membership = before.create_membership(session_id, Role::client);
+    const Membership membership = before.create_membership({.session_id = session_id, .role = Role::client});
     ASSERT_EQ(membership.gateways.size(), kRankedGatewayCount);
     ASSERT_EQ(membership.gateways[0].desktop_address, "");
-    changed_count += membership.digest != after.create_membership(session_id, Role::client).digest ? 1 : 0;
+    changed_count +=
+        membership.digest != after.create_membership({.session_id = session_id, .role = Role::client}).digest ? 1 : 0;
   }
   EXPECT_NEAR(changed_count, 16, 12);
 }
 
 TEST(FleetTableTest, RedirectsToTheFirstTwoOfTheMembership) {
   FleetTable table(0);
-  EXPECT_THAT(table.find_redirect(1, Role::desktop), testing::IsEmpty());
+  EXPECT_THAT(table.find_redirect({.session_id = 1, .role = Role::desktop}), testing::IsEmpty());
   table.set_entries(create_fleet_entries(9, 10));
   for (SessionId session_id = 0; session_id < 50; ++session_id) {
-    std::vector<GatewayAddresses> expected = table.create_membership(session_id, Role::desktop).gateways;
+    std::vector<GatewayAddresses> expected =
+        table.create_membership({.session_id = session_id, .role = Role::desktop}).gateways;
     expected.resize(expected[0].gateway_id == 0 || expected[1].gateway_id == 0 ? 0 : 2);
-    EXPECT_EQ(table.find_redirect(session_id, Role::desktop), expected);
+    EXPECT_EQ(table.find_redirect({.session_id = session_id, .role = Role::desktop}), expected);
   }
+}
+
+TEST(FleetTableTest, RanksThePreferredZoneFirstAndAnotherSecond) {
+  FleetTable table(0);
+  table.set_entries(create_fleet_entries(60, 10));
+  std::set<GatewayId> primary_ids;
+  for (SessionId session_id = 0; session_id < 200; ++session_id) {
+    const TokenClaims claims{.session_id = session_id, .preferred_zone_hash = compute_zone_hash("2")};
+    const std::vector<GatewayAddresses> gateways = table.create_membership(claims).gateways;
+    ASSERT_EQ(gateways[0].zone, "2");
+    ASSERT_NE(gateways[1].zone, "2");
+    ASSERT_EQ(rank_gateways(session_id, gateways, claims.preferred_zone_hash)[0], 0) << "the end must agree";
+    primary_ids.insert(gateways[0].gateway_id);
+  }
+  EXPECT_EQ(primary_ids.size(), 20);
 }
 
 TEST(FleetTableTest, RefersInProportionToFreeSlotsAndAvoidsThePrimarysZone) {
