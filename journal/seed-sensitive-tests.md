@@ -41,5 +41,4 @@ It changes when standbys connect, and the simulator now answers a SYN during a p
 | Fault seed 4019514, `fair_share` | 21 of 48 | 28 of 48 |
 | 4020810, `fair_share` | 16 of 16 | 16 of 16 |
 | 41005832, `fair_share` | 7 of 16 | 7 of 16 |
-| 2000097018553, `gateway_rate` | 2 of 48 | 0 of 48 |
 | Ten sessions while every gateway loses 10% on ingest, `picture_age` | 11 of 16 | 8 of 16 |

@@ -157,7 +157,6 @@ void SimulatedWorker::handle_stream_data(const ReceivedPacket& packet) {
     case StreamContent::refusal:
       break;  // Only a gateway sends it.
     case StreamContent::finished:
-      charge_operation(CpuOperation::connection, 0);
       stream.is_open = true;
       shard_.handle_stream_opened(stream_id, handshakes_.extract(stream_id).mapped(), context_.cluster_key.secret,
                                   context_.network.derive_secrets(stream.header), now);

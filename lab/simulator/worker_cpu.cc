@@ -20,8 +20,6 @@ Duration get_operation_cost(CpuOperation operation) {
       return kHandshakeCost;
     case CpuOperation::refusal:
       return 40us;
-    case CpuOperation::connection:
-      return 500us;
     case CpuOperation::stream_write:
       break;
   }

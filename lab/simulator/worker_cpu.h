@@ -8,8 +8,7 @@
 
 namespace vuora {
 
-/// The operations for which a simulated worker pays, besides their bytes. A `connection` is the audit lines, ledger
-/// records and archive rows of an authenticated one.
+/// The operations for which a simulated worker pays, besides their bytes.
 enum class CpuOperation : std::uint8_t {
   iteration,
   stream_read,
@@ -17,8 +16,7 @@ enum class CpuOperation : std::uint8_t {
   datagram_read,
   burst_send,
   handshake,
-  refusal,
-  connection
+  refusal
 };
 
 /// The CPU time of one simulated worker, and the sockets in which its input waits meanwhile. It reads them in the order

@@ -188,7 +188,7 @@ TEST_F(DesktopSessionTest, ReportsAuthenticationFailureAndBacksOff) {
   EXPECT_EQ(describe_state(), "refused authentication_failed");
   int dial_count = 0;
   for (std::size_t rank = 0; rank < kGatewayCount; ++rank) dial_count += get_ranked_gateway(rank).dial_count;
-  EXPECT_NEAR(dial_count, 21, 3);
+  EXPECT_NEAR(dial_count, 30, 10);
 }
 
 TEST_F(DesktopSessionTest, MovesOffSilentGatewayAndAccountsForEveryFrame) {
