@@ -161,6 +161,19 @@ ResultTable build_fault_table(std::span<const FaultRecovery> recoveries) {
   return table;
 }
 
+ResultTable build_dial_table(const RunRecords& run) {
+  std::map<std::pair<DialPurpose, DialOutcome>, std::int64_t> counts;
+  for (const ConnectionRow& row : run.dials) ++counts[{row.cause, row.result}];
+  ResultTable table{"dials", "Dials of both ends, over the whole run"};
+  for (const auto& [key, count] : counts) {
+    table.add_row({{"cause", get_enum_name(key.first)},
+                   {"result", get_enum_name(key.second)},
+                   {"dials", count},
+                   {"per_session", compute_ratio(count, run.sessions.size())}});
+  }
+  return table;
+}
+
 std::vector<LedgerTotal> sum_ledger(const RunRecords& run) {
   std::map<std::string_view, std::map<std::string_view, Traffic>> totals;
   for (const SessionRecords& session : run.sessions) {

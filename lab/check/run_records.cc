@@ -281,6 +281,7 @@ RunRecords::RunRecords(const fs::path& run_directory, Shard run_shard)
       gateways(scenario.cluster.gateway_count) {
   status.is_finished |= !shard.is_whole_run();  // The results of its shards complete a run.
   const fs::path& directory = shard.is_whole_run() ? run_directory : shard.table_directory;
+  dials = read_valid_table<ConnectionRow>(directory, scenario);
   processes = read_valid_table<ProcessRow>(directory, scenario);
   process_failures = read_valid_table<ProcessFailureRow>(directory, scenario);
   if (std::ranges::count(process_failures, ProcessRole::runner, &ProcessFailureRow::role) > 0)

@@ -5,6 +5,7 @@
 #include "lab/check/link_history.h"
 #include "lab/check/promise_limits.h"
 #include "lab/check/shard.h"
+#include "lab/records/connection_rows.h"
 #include "lab/records/placement_rows.h"
 #include "lab/records/rows.h"
 #include "lab/records/run_directory.h"
@@ -173,6 +174,7 @@ struct RunRecords {
   std::vector<GatewayId> judged_gateways;
   std::vector<GroupRecords> groups;
   std::vector<LinkRecords> links;
+  std::vector<ConnectionRow> dials;  // Complete on the first shard.
   std::vector<ProcessRow> processes;
   std::vector<ProcessFailureRow> process_failures;
   std::vector<RigDelayRow> rig_delays;

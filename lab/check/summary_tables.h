@@ -55,6 +55,7 @@ struct GatewayStatistics {
 [[nodiscard]] ResultTable build_stall_table(const RunRecords& run, std::span<const GatewayStatistics> gateways);
 
 [[nodiscard]] ResultTable build_fault_table(std::span<const FaultRecovery> recoveries);
+[[nodiscard]] ResultTable build_dial_table(const RunRecords& run);
 [[nodiscard]] ResultTable build_ledger_table(const RunRecords& run);
 
 struct LedgerTotal {

@@ -1,6 +1,5 @@
 #include "lab/process/memory_reserve.h"
 
-#include <malloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -40,20 +39,6 @@ MemoryReserve::MemoryReserve(std::size_t size) {
   for (std::size_t begin = 0; begin < size; begin += kReserveStride) {
     ::madvise(&address[begin + page_size], kReserveStride - page_size, MADV_DONTNEED);
   }
-}
-
-void grow_heap_with_huge_pages(std::size_t size) {
-  constexpr std::size_t kHugePageSize = 2 << 20;
-  // NOLINTBEGIN(concurrency-mt-unsafe): both only store a number.
-  ::mallopt(M_MMAP_MAX, 0);
-  ::mallopt(M_TRIM_THRESHOLD, -1);
-  // NOLINTEND(concurrency-mt-unsafe)
-  const auto block = std::make_unique_for_overwrite<std::uint8_t[]>(size + kHugePageSize);
-  void* address = block.get();
-  std::size_t space = size + kHugePageSize;
-  std::align(kHugePageSize, size, address, space);
-  ::madvise(address, size, MADV_HUGEPAGE);
-  ::madvise(address, size, MADV_POPULATE_WRITE);
 }
 
 }  // namespace vuora

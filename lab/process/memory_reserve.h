@@ -24,8 +24,4 @@ class MemoryReserve {
   std::shared_ptr<std::uint8_t> mapping_;
 };
 
-/// Adds `size` bytes of touched huge pages to the main thread's heap, for good. A process that visits hundreds of
-/// sessions in turn then misses the TLB less; see journal/direct-rig.md.
-void grow_heap_with_huge_pages(std::size_t size);
-
 }  // namespace vuora

@@ -69,8 +69,7 @@ AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, 
                            .gateways = std::vector<GatewayAddresses>(gateway_count),
                            .endpoint_processes = std::move(placement.endpoint_processes),
                            .is_loopback = is_one_machine(options),
-                           .is_tapped = needs_tap(scenario, options),
-                           .enable_prefault = options.enable_prefault},
+                           .is_tapped = needs_tap(scenario, options)},
                    .control_addresses = std::vector<ControlAddresses>(gateway_count)};
   RelayConfig& relay = plan.run.relay;
   relay.gateways.resize(gateway_count);

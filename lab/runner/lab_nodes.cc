@@ -9,7 +9,6 @@
 #include "core/session/endpoint/record_store.h"
 #include "endpoint/endpoint_loop.h"
 #include "lab/direct/direct_network.h"
-#include "lab/process/memory_reserve.h"
 #include "lab/records/run_directory.h"
 #include "lab/records/start_time.h"
 #include "lab/records/table_writer.h"
@@ -25,9 +24,6 @@ namespace vuora {
 namespace {
 
 constexpr Duration kStartPollInterval = 10ms;
-/// What a desktop or client without a relay allocates, for itself and for each session.
-constexpr std::size_t kBaseHeapSize = 8'000'000;
-constexpr std::size_t kSessionHeapSize = 150'000;
 
 Timestamp wait_for_start_time(const std::filesystem::path& run_directory, NodeId node) {
   write_text_file(get_node_path(run_directory, node, kReadyFileExtension), "");
@@ -98,8 +94,6 @@ void run_endpoint_node(const EndpointNodeOptions& options) {
   }
   const NodeId node{options.role == Role::client ? ProcessRole::client : ProcessRole::desktop, options.process_index};
   const EndpointProcessPlan& process = plan.endpoint_processes[options.process_index];
-  if (!plan.has_relay() && plan.enable_prefault && options.restart_count == 0)
-    grow_heap_with_huge_pages(kBaseHeapSize + (process.session_ids.size() * kSessionHeapSize));
   TableWriter<RigDelayRow> delay_table(options.run_directory, format_node_name(node));
   std::unique_ptr<Workload> workload;  // This and the next outlive the loop's endpoints.
   std::optional<DirectNetwork> network;

@@ -26,8 +26,6 @@ struct RunPlan {
   bool is_loopback = true;                              // Whether all hosts are this machine.
   bool is_tapped = false;  // Whether a WireTap on each gateway's host counts its datagrams.
 
-  bool enable_prefault = true;
-
   [[nodiscard]] bool has_relay() const { return relay.thread_count > 0; }
 };
 

@@ -240,3 +240,4 @@ def test_kill_of_a_zone_hits_its_gateways(run_scenario):
     assert len(last_gateways) == 2
     assert set(last_gateways.values()) <= {0, 2}
     assert {row["role"] for row in run.read_table("connections") if row["result"] == "opened"} == {"desktop", "client"}
+    assert sum(row["dials"] for row in run.summary["dials"]) == len(run.read_table("connections"))

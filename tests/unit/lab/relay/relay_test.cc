@@ -144,6 +144,17 @@ TEST_F(DatagramProxyWithoutGroTest, JoinsOnlyDatagramsOfOneSendCall) {
   EXPECT_THAT(sizes_, testing::ElementsAre(3'000, 2'000, 4'500));
 }
 
+TEST_F(DatagramProxyTest, DividesMergedBurstsBySession) {
+  ByteVector bytes(3'500);
+  boost::endian::store_big_u64(&bytes[2'000 + kSessionIdOffset], 5);
+  boost::endian::store_big_u64(&bytes[3'000 + kSessionIdOffset], 5);
+  OutgoingSegments burst{bytes, 1'000, find_public_address(5'000, 0)};
+  UdpSender().send_batch(gateway_.get(), {&burst, 1});
+  read_all_sockets();
+  ASSERT_THAT(sizes_, testing::ElementsAre(2'000, 1'500));
+  EXPECT_EQ(headers_.back().session_id, 5);
+}
+
 TEST_F(DatagramProxyTest, GivesEachClientSocketAndRebindingItsOwnPort) {
   const SocketAddress first = find_public_address(5'000, 0);
   const SocketAddress redialled = find_public_address(5'001, 0);
