@@ -35,7 +35,8 @@ CommandAction define_gateway_options(CLI::App& command) {
   command.add_flag("--validate", options->should_only_validate, "Check the configuration and exit");
 
   const auto retirement = std::make_shared<RetirementOptions>();
-  CLI::App* retire = command.add_subcommand("retire", "Stop counting a gateway that will not return in majorities");
+  CLI::App* retire =
+      command.add_subcommand("retire", "Let changes and ledger queries do without a gateway that is lost");
   add_integer_option<GatewayId>(*retire, "ID", retirement->gateway_id, "Gateway id")->required();
   retire->add_flag("--force", retirement->is_forced, "Do without a majority; the gateway must not be running");
   retirement->add_options(*retire);

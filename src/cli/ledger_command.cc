@@ -66,10 +66,9 @@ void print_ledger(const LedgerOptions& options, const std::optional<GatewayConfi
   if (gaps.empty() || !config) print_ledger_groups(std::cout, options.format, query.group_by, groups);
   if (gaps.empty()) return;
   if (!config) throw std::runtime_error(describe_gaps(gaps));
-  throw std::runtime_error(fmt::format(
-      "{}; if a gateway will not return, remove it from {}, or pass --archive or --data-directory to read only those",
-      describe_gaps(gaps),
-      config->etcd.endpoints.empty() ? "the gateways list" : (config->data_directory / kLedgerPeerFileName).string()));
+  throw std::runtime_error(describe_gaps(gaps) +
+                           "; if a gateway will not return, run `vuora gateway retire ID`, or pass --archive or "
+                           "--data-directory to read only those");
 }
 
 CommandAction define_options(CLI::App& command) {

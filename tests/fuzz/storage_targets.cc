@@ -95,7 +95,7 @@ void fuzz_policy_files(ByteView input) {
   create_directory(policy_directory);
   const char* name = input.front() == 'm' ? "synchronized" : input.front() == 'l' ? "log.v1" : "bucket-00.v1";
   write_text_file(policy_directory / name, view_as_text(input.subspan(1)));
-  const DiskState state = PolicyFile(directory.get_path(), "").load_log([](const LogUpdate&) {});
+  const auto [state, tick_time] = PolicyFile(directory.get_path(), "").load_log([](const LogUpdate&) {});
   check_property(state.trust != DiskTrust::complete, "a file alone made the disk trusted");
   static_cast<void>(read_legacy_files(policy_directory));
 }

@@ -140,7 +140,7 @@ def test_end_applies_to_a_seen_offline_token_from_a_fast_clock_and_to_its_renewa
 
 
 @pytest.mark.parametrize(("overlap_s", "start_offset", "refusal"), [(2, "+0d", "key_retired"), (3600, "+4d", "")])
-def test_overlap_ends_during_downtime_but_not_for_good_by_a_step(fleet, overlap_s, start_offset, refusal):
+def test_overlap_ends_for_good_during_downtime_but_not_by_a_step(fleet, overlap_s, start_offset, refusal):
     host = SteppedGateway(fleet)
     token = host.issue_token()
     host.gateway.call_api("POST", "/v1/keys/rotate", overlap_s=overlap_s)
@@ -150,7 +150,8 @@ def test_overlap_ends_during_downtime_but_not_for_good_by_a_step(fleet, overlap_
     host.gateway.start_process()
     assert host.get_refusal(token) == "key_retired"
     host.set_offset("-1m")
-    wait_until(lambda: host.get_refusal(token) == refusal)
+    host.restart_process()
+    assert host.get_refusal(token) == refusal
 
 
 def test_rotation_on_a_slow_clock_keeps_its_overlap(fleet):
@@ -171,6 +172,7 @@ def wait_for_members(gateway, ids):
 def test_log_follows_a_rolling_change_of_the_archive(postgres, fleet):
     gateways = fleet.start_gateways(3)
     token = revoke_session(gateways[0])
+    wait_until(lambda: all(request_renewal(gateway, token)[0] == 403 for gateway in gateways))
     for gateway in gateways:
         gateway.stop_process()
         gateway.settings["archive"] = postgres.urls[0]
@@ -221,8 +223,11 @@ def test_retirement_needs_a_majority_or_force_and_a_returning_gateway_joins_agai
     result = run_vuora("gateway", "retire", 1, "--config", survivor.config_file, check=False)
     assert result.returncode == 2 and "is running" in result.stderr
     kill_gateways([third])
-    assert survivor.run_command("gateway", "retire", 2)[0]["policy_members"] == "0 1"
-    assert survivor.send_request("POST", "/v1/gateways/2/retire")[0] == 404
+    assert "vuora gateway retire" in run_vuora("ledger", "--config", second.config_file, check=False).stderr
+    for _ in range(2):
+        assert survivor.run_command("gateway", "retire", 2)[0]["policy_members"] == "0 1"
+    assert second.run_command("ledger") == []
+    assert survivor.send_request("POST", "/v1/gateways/9/retire")[0] == 404
     kill_gateways([second])
     status_code, text = survivor.send_request("POST", "/v1/sessions/8/revoke")
     assert status_code == 503 and "vuora gateway retire ID --force" in text

@@ -146,18 +146,20 @@ def revoke_group(deployment: Deployment, group: str) -> None:
             deployment.gateways[0].call_api("POST", f"/v1/sessions/{session.session_id}/revoke")
 
 
-def forget_revocation(deployment: Deployment, group: str, has_old_disk: bool) -> None:
-    """The gateway that confirmed a revocation returns without it and without peers, and then `group` dials it."""
+def forget_revocation(deployment: Deployment, group: str, has_old_disk: bool, crashes_services: bool = False) -> None:
+    """The gateway that confirmed a revocation returns without it, its peers or the database, and `group` dials it."""
     gateway = deployment.gateways[0]
     if has_old_disk:
         with deployment.record_event("stall", gateway):
             gateway.take_snapshot()
     revoke_group(deployment, group)
+    if crashes_services:
+        crash_services(deployment)
     with deployment.record_event("host_loss", gateway):
         destroy_host(deployment, gateway)
         time.sleep(FAULT_S)
         middle = gateway.links["desktops"].middle
-        chain = "chain cut { type filter hook forward priority 0; tcp dport 7402 drop; }"
+        chain = "chain cut { type filter hook forward priority 0; tcp dport { 5432, 7402 } drop; }"
         middle.run_program("nft", f"table ip peers {{ {chain}; }}")
         gateway.set_connected(True)
         gateway.start_process()
@@ -176,3 +178,4 @@ def start_empty_services(deployment: Deployment) -> None:
     for service in deployment.services:
         service.wipe_data()
         service.start_server()
+    wait_until(lambda: deployment.gateways[0].send_request("PUT", "/v1/accounts/audit", "{}")[0] == 200)

@@ -60,11 +60,10 @@ SCENARIOS: dict[str, tuple[Scenario, list[Callable[[Deployment], None]]]] = {
     "service_outages": (
         Scenario([AGENTS, STORMS, REVOKED, REVOKED_LATE, LATE], has_etcd=True),
         [
-            faults.crash_services,
+            partial(faults.forget_revocation, group="revoked_late", has_old_disk=False, crashes_services=True),
             partial(Deployment.start_ends, group="late"),
-            partial(faults.revoke_group, group="revoked"),
-            partial(faults.forget_revocation, group="revoked_late", has_old_disk=False),
             faults.start_empty_services,
+            partial(faults.revoke_group, group="revoked"),
         ],
     ),
     SHORT_SCENARIO: (

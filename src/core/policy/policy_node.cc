@@ -21,7 +21,12 @@ void PolicyNode::set_fleet(std::vector<PolicyMember> members, bool is_complete) 
 
 void PolicyNode::import_entries(std::vector<PolicyEntry> entries, bool is_legacy) {
   replica_.has_legacy_entries = replica_.has_legacy_entries || (is_legacy && !entries.empty());
-  std::ranges::move(entries, std::back_inserter(replica_.pending_import.entries));
+  std::vector<PolicyEntry>& pending = replica_.pending_import.entries;
+  std::ranges::copy(entries, std::back_inserter(pending));
+  if (is_legacy || entries.empty()) return;
+  // A caller may repeat an entry for as long as the database is down.
+  std::ranges::sort(pending);
+  pending.erase(std::ranges::unique(pending).begin(), pending.end());
 }
 
 void PolicyNode::handle_timer() {

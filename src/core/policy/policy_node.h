@@ -18,7 +18,7 @@ class PolicyNode {
 
   /// See PolicyReplica.
   void load_update(const LogUpdate& update) { replica_.load_update(update); }
-  void finish_loading(const DiskState& state) { replica_.finish_loading(state); }
+  void finish_loading(const DiskState& state, Timestamp tick_time) { replica_.finish_loading(state, tick_time); }
   void request_disk_snapshot() { replica_.request_disk_snapshot(); }
 
   /// `members` is the static list or the directory's, with the local gateway.

@@ -40,13 +40,13 @@ void PolicyPoller::poll_sources(Timestamp now) {
   const std::size_t index = replica_.get_member_index();
   const bool is_first_poll = database_time_ == Timestamp::min();
   const bool is_stale = replica_.get_lease_time() < now - (index == 0 ? kRootLeaseAge : kStaleLeaseAge);
-  poll_database(now, is_stale || replica_.is_database_id_doubtful() ||
+  poll_database(now, is_stale || replica_.has_database_failed() || replica_.is_database_id_doubtful() ||
                          replica_.get_database_state().database_id != replica_.get_position().database_id);
 
   const std::map<GatewayId, PolicyPeer*>& gateways = replica_.list_gateways();
   std::map<GatewayId, std::string> sources;
   const std::vector<PolicyMember>& members = replica_.get_settings().members;
-  if (index > 0 && !members.empty()) sources[members[(index - 1) / kChildCount].gateway_id];
+  if (index > 0 && !members.empty()) sources[members[(index - 1) / kChildCount % members.size()].gateway_id];
   if (const auto& peer = replica_.get_source_peer()) sources[peer->gateway_id] = peer->peer_address;
   PolicyIo& io = replica_.get_io();
   // An empty log asks one peer at a time, because each sends a whole snapshot.
@@ -71,7 +71,9 @@ void PolicyPoller::poll_sources(Timestamp now) {
 
 void PolicyPoller::poll_database(Timestamp now, bool is_needed) {
   const bool is_reader = replica_.get_member_index() < kReaderCount;
-  if (replica_.is_database_busy() || (!is_reader && (!is_needed || now < database_time_))) return;
+  // A former reader closes its connection with one more read.
+  const bool is_due = is_reader || replica_.keeps_connection() || (is_needed && now >= database_time_);
+  if (replica_.is_database_busy() || !is_due) return;
   const Duration range = kDatabaseIntervalPerMember * 2 * (replica_.list_gateways().size() + 1);
   database_time_ = now + Duration{replica_.get_io().generate_number() % range.count()};
   replica_.call_database({.keeps_connection = is_reader});

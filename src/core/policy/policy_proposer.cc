@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kFullPushTimeout = 1s;
 /// The next block waits this long for the previous one's confirmation, and collects changes meanwhile.
 constexpr Duration kMaxBatchDelay = 100ms;
+/// After a failure, each call to the database may take seconds to fail again.
+constexpr Duration kMaxFailedDatabaseWait = 800ms;
 constexpr Duration kAppendRetryInterval = 200ms;
 constexpr Duration kForwardRetryInterval = 10s;
 /// Each reader leaves the earlier ones this long to append a tick, or to finish a change of the members.
@@ -36,16 +38,18 @@ std::uint64_t get_subject_key(const PolicyChange& change) {
 }  // namespace
 
 void PolicyProposer::submit_change(PolicyChange change, ChangeCallback callback) {
+  const Timestamp now = replica_.get_io().get_time();
   Proposal proposal{
-      .deadline = replica_.get_io().get_time() + kChangeTimeout, .callback = std::move(callback), .may_forward = true};
+      .submission_time = now, .deadline = now + kChangeTimeout, .callback = std::move(callback), .may_forward = true};
   proposal.changes.push_back(std::move(change));
   queue_.push_back(std::move(proposal));
 }
 
 void PolicyProposer::submit_forwarded_changes(ForwardedChanges forwarded, ChangeCallback callback) {
+  const Timestamp now = replica_.get_io().get_time();
   forwarded.subject_versions.resize(forwarded.changes.size());
-  queue_.push_back({std::move(forwarded.changes), std::move(forwarded.subject_versions),
-                    replica_.get_io().get_time() + PolicyIo::kMaxForwardWait, std::move(callback)});
+  queue_.push_back({std::move(forwarded.changes), std::move(forwarded.subject_versions), now,
+                    now + PolicyIo::kMaxForwardWait, std::move(callback)});
 }
 
 void PolicyProposer::run_step() {
@@ -59,7 +63,8 @@ void PolicyProposer::run_step() {
 void PolicyProposer::finish_proposals(Timestamp now) {
   const bool is_database_usable = replica_.get_database_state().database_id != 0 && !replica_.has_database_failed();
   queue_.remove_if([&](const Proposal& proposal) {
-    if (now < proposal.deadline) return false;
+    const bool is_blocked = replica_.has_database_failed() && now >= proposal.submission_time + kMaxFailedDatabaseWait;
+    if (now < proposal.deadline && !is_blocked) return false;
     proposal.callback(is_database_usable ? ChangeResult::majority_unavailable : ChangeResult::database_unavailable);
     return true;
   });
@@ -97,7 +102,7 @@ bool PolicyProposer::is_pushed_to_all(const AppendedBlock& block, Timestamp now)
 std::optional<PolicyMember> PolicyProposer::choose_proposer(Timestamp now) {
   const std::vector<PolicyMember>& members = replica_.get_settings().members;
   const GatewayId local_id = replica_.get_local_member().gateway_id;
-  for (const PolicyMember& member : std::span(members).first(std::min(members.size(), PolicyPoller::kReaderCount))) {
+  for (const PolicyMember& member : members) {
     if (member.gateway_id == local_id) break;
     const auto retry = forward_retry_times_.find(member.gateway_id);
     const bool has_refused = retry != forward_retry_times_.end() && now < retry->second;
@@ -121,17 +126,31 @@ void PolicyProposer::forward_proposals(Timestamp now) {
     }
     proposals->splice(proposals->end(), queue_, proposal);
   }
-  if (!proposer) return;
+  if (!proposer) return drop_member_changes(queue_);
   is_forwarding_ = true;
-  replica_.forward_changes(*proposer, std::move(forwarded), [this, proposals, proposer](bool is_confirmed) {
-    is_forwarding_ = false;
-    if (is_confirmed) {
-      for (const Proposal& proposal : *proposals) proposal.callback(ChangeResult::confirmed);
-      return;
-    }
-    // The changes may then be committed twice before their requests return, which no caller can tell from once.
-    forward_retry_times_[proposer->gateway_id] = replica_.get_io().get_time() + kForwardRetryInterval;
-    queue_.splice(queue_.begin(), *proposals);
+  replica_.forward_changes(
+      *proposer, std::move(forwarded), [this, proposals, proposer](std::optional<bool> is_confirmed) {
+        is_forwarding_ = false;
+        if (is_confirmed == true) {
+          for (const Proposal& proposal : *proposals) proposal.callback(ChangeResult::confirmed);
+          return;
+        }
+        // The changes may then be committed twice before their requests return, which no caller can tell from once.
+        drop_member_changes(*proposals);
+        // A gateway that answers is not at fault if only a change of the members has failed.
+        if (!is_confirmed.has_value() || !proposals->empty())
+          forward_retry_times_[proposer->gateway_id] = replica_.get_io().get_time() + kForwardRetryInterval;
+        queue_.splice(queue_.begin(), *proposals);
+      });
+}
+
+void PolicyProposer::drop_member_changes(Proposals& proposals) const {
+  if (replica_.get_member_index() < std::min(replica_.get_settings().members.size(), PolicyPoller::kReaderCount))
+    return;
+  proposals.remove_if([](const Proposal& proposal) {
+    if (proposal.subject_versions || std::ranges::none_of(proposal.changes, is_member_change)) return false;
+    proposal.callback(ChangeResult::majority_unavailable);
+    return true;
   });
 }
 
@@ -206,6 +225,8 @@ void PolicyProposer::append_block(Timestamp now) {
       replica_.push_log(true);
     return;
   }
+  // The poller finds out when the database is back. Only a reader polls it often enough for that.
+  if (replica_.has_database_failed() && index < PolicyPoller::kReaderCount) return;
   const auto proposals = std::make_shared<Proposals>(take_proposals());
   bool needs_tick = is_maintainer && is_tick_due(now);
   if (proposals->empty() && !needs_tick && !is_joint) return;

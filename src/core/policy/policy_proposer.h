@@ -27,6 +27,7 @@ class PolicyProposer {
   struct Proposal {
     PolicyChanges changes;
     std::optional<std::vector<std::int64_t>> subject_versions;  // Set if another gateway has forwarded it.
+    Timestamp submission_time;
     Timestamp deadline;
     ChangeCallback callback;
     bool may_forward = false;
@@ -44,6 +45,9 @@ class PolicyProposer {
   [[nodiscard]] bool is_pushed_to_all(const AppendedBlock& block, Timestamp now);
   [[nodiscard]] std::optional<PolicyMember> choose_proposer(Timestamp now);
   void forward_proposals(Timestamp now);
+  /// Fails the gateway's own changes of the members, unless it is a reader. A whole fleet may join or leave at once,
+  /// and each gateway that proposed its own change would call all others.
+  void drop_member_changes(Proposals& proposals) const;
   [[nodiscard]] bool is_tick_due(Timestamp now) const;
   /// Returns whether majorities of the present and of the proposed members answer, so that the change can finish.
   [[nodiscard]] bool can_change_members();

@@ -29,10 +29,11 @@ PolicyReplica::PolicyReplica(PolicyMember local_member, PolicyTable& table, Poli
       log_(table, {std::bind_front(&PolicyReplica::handle_block, this),
                    std::bind_front(&PolicyReplica::handle_snapshot, this)}) {}
 
-void PolicyReplica::finish_loading(const DiskState& state) {
+void PolicyReplica::finish_loading(const DiskState& state, Timestamp tick_time) {
   max_term_ = std::max(max_term_, state.max_term);
   if (state.position != get_position()) return;
   trust_ = state.trust;
+  tick_time_ = tick_time;
   synced_state_ = get_state();
 }
 
@@ -186,7 +187,7 @@ void PolicyReplica::start_call(GatewayId gateway_id, PolicyPeer& peer, LogUpdate
 }
 
 void PolicyReplica::forward_changes(const PolicyMember& member, ForwardedChanges changes,
-                                    std::function<void(bool)> callback) {
+                                    std::function<void(std::optional<bool>)> callback) {
   ++peer_call_count_;
   std::ignore = list_gateways();
   const PolicyMember peer{member.gateway_id, peers_[member.gateway_id].address};
@@ -194,7 +195,7 @@ void PolicyReplica::forward_changes(const PolicyMember& member, ForwardedChanges
                 [this, peer, callback = std::move(callback), time = io_.get_time()](std::optional<PolicyReply> reply) {
                   --peer_call_count_;
                   if (reply) handle_reply(peer, time, *reply);
-                  callback(reply && reply->is_confirmed);
+                  callback(reply ? std::optional(reply->is_confirmed) : std::nullopt);
                   handle_event_();
                 });
 }
@@ -227,6 +228,7 @@ void PolicyReplica::push_to_peers() {
 
 void PolicyReplica::call_database(DatabaseRequest request, std::function<void(std::optional<bool>)> callback) {
   is_database_busy_ = true;
+  keeps_connection_ = request.keeps_connection;
   is_database_id_doubtful_ = false;
   request.position = get_position();
   auto handle_result = [this, position = request.position, update = LogUpdate{.blocks = request.update.blocks},
@@ -304,8 +306,13 @@ std::pair<WallTime, WallTime> PolicyReplica::estimate_wall_time_range() const {
 }
 
 std::size_t PolicyReplica::get_member_index() const {
-  const std::vector<PolicyMember>& members = get_position().is_empty() ? fleet_ : get_settings().members;
-  return std::ranges::lower_bound(members, local_member_.gateway_id, {}, &PolicyMember::gateway_id) - members.begin();
+  const auto count_lower_ids = [this](const std::vector<PolicyMember>& members) -> std::size_t {
+    return std::ranges::lower_bound(members, local_member_.gateway_id, {}, &PolicyMember::gateway_id) - members.begin();
+  };
+  const std::vector<PolicyMember>& members = get_settings().members;
+  const std::size_t index = count_lower_ids(members);
+  const bool is_member = index < members.size() && members[index].gateway_id == local_member_.gateway_id;
+  return is_member ? index : members.size() + count_lower_ids(fleet_);
 }
 
 }  // namespace vuora

@@ -35,7 +35,7 @@ class PolicyReplica {
 
   /// Applies what the disk holds. Call both before any other method.
   void load_update(const LogUpdate& update) { log_.apply_update(update, true); }
-  void finish_loading(const DiskState& state);
+  void finish_loading(const DiskState& state, Timestamp tick_time);
   /// Makes the next write replace the whole log on the disk.
   void request_disk_snapshot() { needs_disk_snapshot_ = true; }
 
@@ -50,10 +50,12 @@ class PolicyReplica {
   void run_step();
 
   /// Asks for the peer's status, and with `needs_update` for its log. A busy peer is called again after its reply.
-  void poll_peer(const PolicyMember& peer, bool needs_update);
+  void poll_peer(const PolicyMember& member, bool needs_update);
   /// Polls all of list_gateways.
   void poll_all_peers();
-  void forward_changes(const PolicyMember& peer, ForwardedChanges changes, std::function<void(bool)> callback);
+  /// `callback` gets whether they are confirmed, or nothing without a reply.
+  void forward_changes(const PolicyMember& member, ForwardedChanges changes,
+                       std::function<void(std::optional<bool>)> callback);
   /// Sends the present log to all of list_gateways, for a few seconds. With `repeats`, it also renews their statuses.
   void push_log(bool repeats = false);
 
@@ -76,7 +78,7 @@ class PolicyReplica {
   [[nodiscard]] const PolicyPeer& get_peer(GatewayId gateway_id) { return peers_[gateway_id]; }
   /// Returns the earliest and the latest of the wall clocks that this gateway has recently heard of.
   [[nodiscard]] std::pair<WallTime, WallTime> estimate_wall_time_range() const;
-  /// Returns the number of members with a lower id.
+  /// Returns the index among the members, whom the other gateways of the fleet list follow.
   [[nodiscard]] std::size_t get_member_index() const;
   [[nodiscard]] bool is_idle() const { return !is_database_busy_ && !is_disk_busy_ && peer_call_count_ == 0; }
 
@@ -90,10 +92,11 @@ class PolicyReplica {
   [[nodiscard]] LeaseSource get_lease_source() const { return lease_source_; }
   /// Returns the peer that last extended the lease, or has shown a longer log.
   [[nodiscard]] const std::optional<PolicyMember>& get_source_peer() const { return source_peer_; }
-  /// Returns when this process applied the last tick, or started.
+  /// Returns when this gateway applied the last tick, or a later time.
   [[nodiscard]] Timestamp get_tick_time() const { return tick_time_; }
   [[nodiscard]] const DatabaseState& get_database_state() const { return database_state_; }
   [[nodiscard]] bool is_database_busy() const { return is_database_busy_; }
+  [[nodiscard]] bool keeps_connection() const { return keeps_connection_; }
   [[nodiscard]] bool has_database_failed() const { return has_database_failed_; }
   /// Returns whether another gateway has shown a database id that this one has not read.
   [[nodiscard]] bool is_database_id_doubtful() const { return is_database_id_doubtful_; }
@@ -140,6 +143,7 @@ class PolicyReplica {
   DatabaseState database_state_;
   bool is_database_busy_ = false;
   bool has_database_failed_ = false;
+  bool keeps_connection_ = false;
   bool is_database_id_doubtful_ = false;
   std::optional<DatabaseRequest> database_repair_;
 

@@ -23,7 +23,7 @@ constexpr std::size_t kHostMarkSize = 128;
 HostMark::HostMark(std::string_view copy_name)
     : path_(fmt::format("{}{:016x}", kHostMarkPrefix, XXH3_64bits(copy_name.data(), copy_name.size()))) {}
 
-std::optional<DiskState> HostMark::read_state() const {
+std::optional<MarkedState> HostMark::read_state() const {
   const FileDescriptor file(::open(path_.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   struct stat status{};
   std::array<std::uint8_t, kHostMarkSize> bytes{};
@@ -32,10 +32,10 @@ std::optional<DiskState> HostMark::read_state() const {
       ::read(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
     return std::nullopt;
   }
-  return Decoder(bytes).decode_value<DiskState>();
+  return Decoder(bytes).decode_value<MarkedState>();
 }
 
-void HostMark::write_state(const DiskState& state) const {
+void HostMark::write_state(const MarkedState& state) const {
   ByteVector bytes;
   encode_value(state, bytes);
   bytes.resize(kHostMarkSize);

@@ -56,18 +56,14 @@ SqlConnection& PolicyDatabase::get_connection() {
     file_stamp_ = static_cast<std::int64_t>(XXH3_64bits(identity.data(), identity.size()));
     mark_.emplace(identity);
   }
-  // PostgreSQL checks the privilege to create a table even if the table exists.
   if (has_table(*connection_, "policy_head") && has_table(*connection_, "policy_log")) return *connection_;
   begin_transaction();
-  for (const std::string_view sql :
-       {connection_->get_dialect().lock_schema, std::string_view(R"(CREATE TABLE IF NOT EXISTS policy_head (
-          format_version BIGINT PRIMARY KEY, database_id BIGINT NOT NULL, position BYTEA NOT NULL,
-          stamp BIGINT NOT NULL, key_digest BIGINT NOT NULL, spare_size BIGINT NOT NULL))"),
-        std::string_view(R"(CREATE TABLE IF NOT EXISTS policy_log (
-          revision BIGINT PRIMARY KEY, hash BIGINT NOT NULL, content BYTEA NOT NULL))"),
-        std::string_view("COMMIT")}) {
-    connection_->execute_statement(std::string(sql), {}, {});
-  }
+  create_missing_table(*connection_, "policy_head",
+                       R"(format_version BIGINT PRIMARY KEY, database_id BIGINT NOT NULL, position BYTEA NOT NULL,
+                          stamp BIGINT NOT NULL, key_digest BIGINT NOT NULL, spare_size BIGINT NOT NULL)");
+  create_missing_table(*connection_, "policy_log",
+                       "revision BIGINT PRIMARY KEY, hash BIGINT NOT NULL, content BYTEA NOT NULL");
+  connection_->execute_statement("COMMIT", {}, {});
   return *connection_;
 }
 
@@ -122,7 +118,7 @@ DatabaseReply PolicyDatabase::run_request(const DatabaseRequest& request, std::s
 }
 
 PolicyDatabase::HeadRow PolicyDatabase::read_head() {
-  const std::optional<DiskState> marked_state = mark_ ? mark_->read_state() : std::nullopt;
+  const std::optional<MarkedState> marked_state = mark_ ? mark_->read_state() : std::nullopt;
   HeadRow head;
   connection_->execute_statement(
       fmt::format(R"(SELECT database_id, position, stamp, CAST({} AS BIGINT), key_digest, spare_size, format_version
@@ -139,7 +135,7 @@ PolicyDatabase::HeadRow PolicyDatabase::read_head() {
       });
   const LogPosition& position = head.state.head;
   if (marked_state && std::pair(position.term, position.revision) <
-                          std::pair(marked_state->position.term, marked_state->position.revision)) {
+                          std::pair(marked_state->state.position.term, marked_state->state.position.revision)) {
     head.is_original = false;
   }
   return head;
@@ -156,7 +152,7 @@ PolicyDatabase::HeadRow PolicyDatabase::renew_id(std::optional<std::uint64_t> st
                                    encode_row(kPolicyFormatVersion, generate_random<std::uint64_t>() | 1U,
                                               encode_bytes(LogPosition{}), file_stamp_, head.state.database_id),
                                    {});
-    if (mark_) mark_->write_state({head.state.head});
+    if (mark_) mark_->write_state({{head.state.head}});
   }
   HeadRow renewed_head = read_head();
   if (!renewed_head.is_original) {
@@ -195,7 +191,7 @@ std::optional<std::int64_t> PolicyDatabase::write_update(const DatabaseState& ex
                                    encode_row(update.snapshot ? 0 : position.revision), {});
     connection_->execute_statement("INSERT INTO policy_log VALUES (?, ?, ?)",
                                    encode_row(position.revision, position.hash, std::move(content)), {});
-    if (mark_) mark_->write_state({position});
+    if (mark_) mark_->write_state({{position}});
   }
   connection_->execute_statement("COMMIT", {}, {});
   return spare_size;

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "core/protocol/codec.h"
+#include "platform/io/clock.h"
 #include "platform/io/file.h"
 
 namespace vuora {
@@ -30,7 +31,7 @@ PolicyFile::PolicyFile(const std::filesystem::path& data_directory, std::string_
       mark_(weakly_canonical(path_).native().c_str() + std::string(owner_name)),
       device_(read_nearest_device(path_)) {}
 
-DiskState PolicyFile::load_log(const std::function<void(const LogUpdate&)>& apply_update) {
+MarkedState PolicyFile::load_log(const std::function<void(const LogUpdate&)>& apply_update) {
   const std::string content = exists(path_) ? read_file(path_) : "";
   DiskState state;
   for (Decoder decoder(view_as_bytes(content)); const auto record = decoder.decode_value<PolicyRecord>();) {
@@ -44,13 +45,16 @@ DiskState PolicyFile::load_log(const std::function<void(const LogUpdate&)>& appl
     size_ = content.size() - decoder.get_remaining_bytes().size();
     if (first_record_size_ == 0) first_record_size_ = size_;
   }
-  state.trust = judge_disk_trust(state, mark_.read_state());
-  return state;
+  const std::optional<MarkedState> marked = mark_.read_state();
+  const Timestamp now = get_monotonic_time();
+  const Timestamp tick_time = marked && marked->state == state ? std::min(marked->tick_time, now) : now;
+  state.trust = judge_disk_trust(state, marked ? std::optional(marked->state) : std::nullopt);
+  return {state, tick_time};
 }
 
-void PolicyFile::write_update(const LogUpdate& update, const DiskState& state) {
+void PolicyFile::write_update(const LogUpdate& update, const MarkedState& marked_state) {
   ByteVector content;
-  encode_value(state, content);
+  encode_value(marked_state.state, content);
   encode_value(update, content);
   ByteVector record;
   encode_value(PolicyRecord{XXH3_64bits(content.data(), content.size()), content}, record);
@@ -65,7 +69,7 @@ void PolicyFile::write_update(const LogUpdate& update, const DiskState& state) {
     append_file_durably(path_, view_as_text(record), std::filesystem::perms{0600});
     size_ += record.size();
   }
-  mark_.write_state(state);
+  mark_.write_state(marked_state);
 }
 
 bool PolicyFile::needs_compaction() const { return size_ > (2 * first_record_size_) + kMinCompactedSize; }

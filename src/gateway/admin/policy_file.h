@@ -13,11 +13,11 @@ class PolicyFile {
   PolicyFile(const std::filesystem::path& data_directory, std::string_view owner_name);
 
   /// Passes each intact record's update to `apply_update`, and returns the last one's state. A damaged file reads as
-  /// an old one. Throws InputError if the file is unreadable.
-  [[nodiscard]] DiskState load_log(const std::function<void(const LogUpdate&)>& apply_update);
+  /// an old one. The tick time is the present unless the mark has it. Throws InputError if the file is unreadable.
+  [[nodiscard]] MarkedState load_log(const std::function<void(const LogUpdate&)>& apply_update);
 
   /// See PolicyIo::write_disk. Throws std::exception on failure, after which it needs a snapshot.
-  void write_update(const LogUpdate& update, const DiskState& state);
+  void write_update(const LogUpdate& update, const MarkedState& marked_state);
 
   /// Returns whether the blocks have outgrown the snapshot.
   [[nodiscard]] bool needs_compaction() const;

@@ -5,6 +5,8 @@
 
 #include "core/base/error.h"
 #include "gateway/admin/legacy_policy.h"
+#include "gateway/archive/gateway_retirement.h"
+#include "gateway/archive/sql_archive.h"
 #include "platform/http/http_types.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
@@ -16,6 +18,8 @@ namespace {
 /// A silent gateway occupies a thread for its 1 s timeout.
 constexpr std::size_t kMaxPeerCallThreadCount = 128;
 constexpr Duration kMaxStartDuration = 3s;
+constexpr Duration kMaxFirstStartDuration = 15s;
+constexpr Duration kRetirementTimeout = 10s;
 constexpr Duration kLeaveTimeout = 2s;
 constexpr Duration kMissedChangeTimeout = 2s;
 constexpr Duration kBlockedOperationTimeout = 10s;
@@ -43,7 +47,9 @@ PolicyService::PolicyService(PolicyStore& policy, const Fleet& fleet, PolicyServ
       node_({fleet.get_local_id(), fleet.get_local_member().peer_address}, policy.get_table(), *this),
       peer_queue_("policy-peer", kMaxPeerCallThreadCount) {
   HostMark::remove_stale_marks();
-  node_.finish_loading(file_.load_log([this](const LogUpdate& update) { node_.load_update(update); }));
+  const MarkedState loaded = file_.load_log([this](const LogUpdate& update) { node_.load_update(update); });
+  node_.finish_loading(loaded.state, loaded.tick_time);
+  policy_.update_key_states(node_.get_replica().get_tick_time());
   if (!file_.is_intact()) node_.request_disk_snapshot();
   import_legacy_files();
   handle_timer();
@@ -52,8 +58,12 @@ PolicyService::PolicyService(PolicyStore& policy, const Fleet& fleet, PolicyServ
     return PolicyNode::kTimerInterval;
   });
   std::unique_lock lock(mutex_);
-  update_condition_.wait_for(lock, kMaxStartDuration,
-                             [this] { return policy_.is_serving() || node_.get_replica().is_idle(); });
+  // A distant database needs longer for a new log. No peer waits for a gateway that is alone.
+  const bool starts_log = fleet_.get_member_count() == 1 && node_.get_replica().get_position().is_empty();
+  update_condition_.wait_for(lock, starts_log ? kMaxFirstStartDuration : kMaxStartDuration, [this] {
+    return policy_.is_serving() || node_.get_replica().is_idle() ||
+           (node_.get_replica().has_database_failed() && fleet_.get_member_count() == 1);
+  });
   if (has_separate_archive_) {
     is_stopping_ = true;
     throw InputError(std::string(kSeparateArchiveMessage));
@@ -105,6 +115,7 @@ void PolicyService::update_node(const std::function<void()>& operation) {
 void PolicyService::handle_timer() {
   update_node([this] {
     update_fleet();
+    node_.import_entries(policy_.take_extended_revocations(), false);
     node_.handle_timer();
     const bool is_serving = get_monotonic_time() < node_.get_serving_deadline();
     if (policy_.is_synchronized() && std::exchange(was_serving_, is_serving) && !is_serving)
@@ -220,7 +231,9 @@ void PolicyService::import_legacy_rows() {
 }
 
 void PolicyService::write_disk(LogUpdate update, DiskState state, std::function<void(bool)> callback) {
-  disk_queue_.post_task([this, update = std::move(update), state, callback = std::move(callback)] {
+  disk_queue_.post_task([this, update = std::move(update),
+                         state = MarkedState{state, node_.get_replica().get_tick_time()},
+                         callback = std::move(callback)] {
     enforce_changes();
     const bool is_written = run_operation(disk_state_, [&] { file_.write_update(update, state); });
     update_node([&] {
@@ -320,21 +333,33 @@ std::set<GatewayId> PolicyService::force_term(std::optional<GatewayId> retired_i
 
 void PolicyService::retire_gateway(GatewayId gateway_id, bool is_forced) {
   std::unique_lock lock(mutex_);
-  const std::vector<PolicyMember> members = node_.get_replica().get_settings().members;
+  std::vector<FleetMember> peers = fleet_.get_serving_members();
+  for (const PolicyMember& member : node_.get_replica().get_settings().members)
+    peers.push_back({{member.gateway_id}, member.peer_address});
   lock.unlock();
-  const auto member = std::ranges::find(members, gateway_id, &PolicyMember::gateway_id);
-  if (member == members.end())
-    throw HttpError(kHttpNotFound, fmt::format("gateway {} is not in the policy log's set of gateways", gateway_id));
-  const FleetMember peer{{gateway_id}, member->peer_address};
-  if (gateway_id == fleet_.get_local_id() || call_members({&peer, 1}, [this](const FleetMember& other) {
-                                               vuora::call_peer(other, policy_, GatewayRequest{});
-                                             }) > 0) {
+  std::erase_if(peers, [&](const FleetMember& peer) { return peer.addresses.gateway_id != gateway_id; });
+  const auto request_status = [this](const FleetMember& peer) { vuora::call_peer(peer, policy_, GatewayRequest{}); };
+  if (gateway_id == fleet_.get_local_id() || call_members(peers, request_status) > 0)
     throw InputError(fmt::format("gateway {} is running, and would join again; stop it first", gateway_id));
+
+  if (get_member_ids().contains(gateway_id)) {
+    if (is_forced) {
+      force_term(gateway_id);
+    } else {
+      commit_change(MemberRetirement{gateway_id});
+    }
   }
-  if (is_forced) {
-    force_term(gateway_id);
-  } else {
-    commit_change(MemberRetirement{gateway_id});
+  try {
+    SqlArchive archive(config_.archive, {.is_writer = true, .timeout = kRetirementTimeout});
+    const ProgressByGateway progress = archive.read_progress();
+    if (peers.empty() && !progress.contains(gateway_id))
+      throw HttpError(kHttpNotFound, fmt::format("gateway {} is not in the fleet, nor in the archive", gateway_id));
+    // A run's number is its start time, unless a clock was wrong.
+    const auto time_ns = static_cast<std::uint64_t>(get_wall_time().time_since_epoch().count());
+    write_retirement(archive.get_connection(), gateway_id,
+                     progress.contains(gateway_id) ? std::max(time_ns, progress.at(gateway_id).run_number) : time_ns);
+  } catch (const ArchiveError& error) {
+    throw HttpError(kHttpUnavailable, error.what());
   }
 }
 

@@ -51,6 +51,8 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   AccessDecision decision = decide_access(claims, key_states_, table_, wall_time, now);
   decision.is_policy_current = is_synchronized;
   decision.admits_new_connection = is_serving || claims.admission_time >= wall_time - kMaxResumptionAge;
+  if (decision.refusal == CloseReason::session_revoked && key != nullptr && !key->is_retired(wall_time, now))
+    extend_revocation(claims);
   if (key == nullptr || decision.refusal) return decision;
 
   // The overlap of a rotation from a fast clock ends by the log's clock, before `retirement_time`.
@@ -71,6 +73,19 @@ void PolicyStore::record_check(const TokenClaims& claims, Timestamp now) const {
   if (!is_derived_from_issue_time(version)) return;
   session.offline_issue_time_ns =
       std::max(session.offline_issue_time_ns, std::min(version.end_time_ns, INT64_MAX - 1) + 1);
+}
+
+void PolicyStore::extend_revocation(const TokenClaims& claims) const {
+  const std::optional<PolicyEntry> revocation = table_.find_entry(PolicyKind::session_revocation, claims.session_id);
+  if (!revocation || claims.expiry_time - PolicyTable::kSessionRetention <= revocation->get_time()) return;
+  const PolicyEntry extended{revocation->kind, claims.session_id, claims.issue_time.time_since_epoch().count()};
+  const std::scoped_lock lock(session_mutex_);
+  if (extended > *revocation) extended_revocations_.push_back(extended);
+}
+
+std::vector<PolicyEntry> PolicyStore::take_extended_revocations() {
+  const std::scoped_lock lock(session_mutex_);
+  return std::exchange(extended_revocations_, {});
 }
 
 std::optional<std::int64_t> PolicyStore::find_offline_issue_time_ns(SessionId session_id) const {

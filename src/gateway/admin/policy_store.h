@@ -40,6 +40,8 @@ class PolicyStore final : public AccessPolicy {
   /// Returns nothing unless a token of the session has been checked here. Otherwise it returns the latest time at which
   /// a key file signed such a token, or 0.
   [[nodiscard]] std::optional<std::int64_t> find_offline_issue_time_ns(SessionId session_id) const;
+  /// Returns, once, revocations with the issue times of refused tokens that would outlast the stored ones.
+  [[nodiscard]] std::vector<PolicyEntry> take_extended_revocations();
   /// Forgets the sessions that no check has named for longer than a token lasts.
   void forget_old_sessions();
 
@@ -56,6 +58,7 @@ class PolicyStore final : public AccessPolicy {
   };
 
   void record_check(const TokenClaims& claims, Timestamp now) const;
+  void extend_revocation(const TokenClaims& claims) const;
 
   WallTime start_time_;
   PolicyTable table_;
@@ -68,6 +71,7 @@ class PolicyStore final : public AccessPolicy {
 
   mutable std::mutex session_mutex_;
   mutable std::unordered_map<SessionId, CheckedSession> checked_sessions_;
+  mutable std::vector<PolicyEntry> extended_revocations_;
 };
 
 }  // namespace vuora

@@ -6,6 +6,7 @@
 
 #include "core/base/error.h"
 #include "gateway/archive/file_storage.h"
+#include "gateway/archive/gateway_retirement.h"
 
 namespace vuora {
 namespace {
@@ -18,14 +19,9 @@ void write_previous_archives(SqlArchive& archive, const std::vector<PreviousArch
   if (previous_archives.empty()) return;
   SqlConnection& connection = archive.get_connection();
   connection.begin_write_transaction();
-  // PostgreSQL checks the privilege to create a table even if the table exists.
-  if (!has_table(connection, "ledger_previous_archives")) {
-    connection.execute_statement(std::string(connection.get_dialect().lock_schema), {}, {});
-    connection.execute_statement(R"(CREATE TABLE IF NOT EXISTS ledger_previous_archives (
-                                      use_id BIGINT PRIMARY KEY, marker_id BIGINT NOT NULL, gateway_id BIGINT NOT NULL,
-                                      location BYTEA NOT NULL, state BIGINT NOT NULL))",
-                                 {}, {});
-  }
+  create_missing_table(connection, "ledger_previous_archives",
+                       R"(use_id BIGINT PRIMARY KEY, marker_id BIGINT NOT NULL, gateway_id BIGINT NOT NULL,
+                          location BYTEA NOT NULL, state BIGINT NOT NULL)");
   for (const auto& [used, state] : previous_archives) {
     connection.execute_statement(
         R"(INSERT INTO ledger_previous_archives AS existing VALUES (?, ?, ?, ?, ?)
@@ -49,6 +45,8 @@ std::size_t copy_rows(SqlArchive& source, SqlArchive& target) {
     damaged_row_count += batch.damaged_row_count;
   }
   target.copy_uploads(source);
+  for (const auto& [gateway_id, run_number] : read_retirements(source.get_connection()))
+    write_retirement(target.get_connection(), gateway_id, run_number);
   if (damaged_row_count == 0) return entry_count;
   throw ArchiveError(fmt::format(
       "{} rows of the previous archive are damaged, and all others are copied; copy a backup of it, or discard it",

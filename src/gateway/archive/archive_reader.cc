@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "gateway/archive/gateway_retirement.h"
 #include "gateway/archive/upload_progress.h"
 
 namespace vuora {
@@ -99,7 +100,11 @@ std::map<GatewayId, WatermarkSizes> ArchiveReader::read_watermark_sizes() {
 
 bool ArchiveReader::covers_gateway(GatewayId gateway_id, MinuteRange minutes, std::uint64_t run_number, WallTime now) {
   const ProgressByGateway progress_by_gateway = read_upload_progress(*connection_, schema_, gateway_id);
-  if (!progress_by_gateway.contains(gateway_id)) return false;
+  const bool has_progress = progress_by_gateway.contains(gateway_id);
+  if (has_progress) run_number = std::max(run_number, progress_by_gateway.at(gateway_id).run_number);
+  const std::map<GatewayId, std::uint64_t> retired_runs = read_retirements(*connection_);
+  if (retired_runs.contains(gateway_id) && retired_runs.at(gateway_id) >= run_number) return true;
+  if (!has_progress) return false;
   const UploadProgress& progress = progress_by_gateway.at(gateway_id);
   // A gateway whose clock was ahead may have logged earlier minutes after its correction.
   if (minutes.end <= progress.end_minute && progress.end_minute <= floor_to_minute(now) + kMaxProgressClockLead)

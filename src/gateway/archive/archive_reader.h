@@ -16,7 +16,8 @@ class ArchiveReader {
   /// See SqlConnection::read_identity.
   [[nodiscard]] std::string read_identity() { return connection_->read_identity(); }
   [[nodiscard]] std::map<GatewayId, WatermarkSizes> read_watermark_sizes();
-  /// Returns whether the archive shows that it has every entry that `gateway_id` holds within `minutes`.
+  /// Returns whether the archive shows that it has every entry that `gateway_id` holds within `minutes`, or
+  /// that it is retired.
   /// `run_number` is that of the gateway's latest known run.
   [[nodiscard]] bool covers_gateway(GatewayId gateway_id, MinuteRange minutes, std::uint64_t run_number, WallTime now);
 

@@ -1,5 +1,7 @@
 #include "gateway/archive/sql_connection.h"
 
+#include <fmt/core.h>
+
 #include "core/base/error.h"
 #include "gateway/archive/postgres_connection.h"
 #include "gateway/archive/sqlite_connection.h"
@@ -12,6 +14,12 @@ bool has_table(SqlConnection& connection, std::string_view name) {
     is_found = is_found || view_as_text(row.get_bytes(0)) == name;
   });
   return is_found;
+}
+
+void create_missing_table(SqlConnection& connection, std::string_view name, std::string_view columns) {
+  if (has_table(connection, name)) return;
+  connection.execute_statement(std::string(connection.get_dialect().lock_schema), {}, {});
+  connection.execute_statement(fmt::format("CREATE TABLE IF NOT EXISTS {} ({})", name, columns), {}, {});
 }
 
 bool is_postgres_uri(std::string_view location) {

@@ -63,6 +63,8 @@ class SqlConnection {
 };
 
 [[nodiscard]] bool has_table(SqlConnection& connection, std::string_view name);
+/// Call it within a write transaction. It needs no privilege if the table exists.
+void create_missing_table(SqlConnection& connection, std::string_view name, std::string_view columns);
 
 class StallMonitor;
 

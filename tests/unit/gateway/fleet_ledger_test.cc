@@ -12,6 +12,7 @@
 #include "gateway/archive/archive_reader.h"
 #include "gateway/archive/archive_retention.h"
 #include "gateway/archive/file_storage.h"
+#include "gateway/archive/gateway_retirement.h"
 #include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/ledger_query.h"
 #include "gateway/archive/sql_archive.h"
@@ -452,6 +453,18 @@ TEST(FleetLedgerTest, RequestsForMinutesStartSmallAndCoverEveryKey) {
   read_peers({{}, StoreRound::minutes, keys});
   EXPECT_LE(key_counts.at(1), 64);
   EXPECT_EQ(std::reduce(key_counts.begin(), key_counts.end()), keys.size());
+}
+
+TEST(FleetLedgerTest, RetirementCoversAGatewayUntilItRunsAgain) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.get_host(1).is_reachable = false;
+  fleet.write_log(1, {make_entry(make_closed_record(10), RecordOrigin::final)}, true);
+  SqlArchive archive = fleet.connect_writer(1);
+  archive.write_progress(1, {.run_number = 5});
+  write_retirement(archive.get_connection(), 1, 5);
+  EXPECT_EQ(fleet.query_sent(0), make_traffic(10));
+  archive.write_progress(1, {.run_number = 6});
+  EXPECT_THROW(std::ignore = fleet.query_sent(0), StorageError);
 }
 
 TEST(FleetLedgerTest, BusyPeerIsAskedAgain) {

@@ -68,6 +68,24 @@ INSTANTIATE_TEST_SUITE_P(FleetSizes, PolicyCostTest, testing::Values(40, 200));
 // It takes about a minute.
 INSTANTIATE_TEST_SUITE_P(DISABLED_FullSize, PolicyCostTest, testing::Values(1'000));
 
+TEST(PolicyNodeTest, JoinsThatCannotFinishCostABoundedNumberOfCalls) {
+  PolicyTestFleet fleet(100);
+  for (GatewayId id = 0; id < 100; ++id) fleet.hosts[id].get_node().set_joining(false);
+  for (GatewayId id = 2; id < 100; ++id)
+    ASSERT_EQ(fleet.commit_change(0, MemberRetirement{id}), ChangeResult::confirmed);
+  fleet.run_for(1s);
+  fleet.kill_process(1);
+  for (GatewayId id = 2; id < 100; ++id) fleet.hosts[id].get_node().set_joining(true);
+  for (SimulatedHost& host : fleet.hosts) host.peer_call_count = 0;
+  fleet.run_for(20s);
+  // Each reader may call it four times a second.
+  EXPECT_LT(fleet.hosts.back().peer_call_count, 20 * 50);
+  EXPECT_LE(std::ranges::count_if(fleet.hosts, &SimulatedHost::keeps_connection), PolicyPoller::kReaderCount);
+  fleet.start_process(1);
+  fleet.run_for(5s);
+  EXPECT_THAT(fleet.hosts[0].get_table().get_settings().members, testing::SizeIs(100));
+}
+
 TEST(PolicyNodeTest, NewFleetWaitsForEveryGatewayAndItsLegacyEntries) {
   PolicyTestFleet fleet(3, false);
   fleet.check_host = [&](GatewayId id) {
@@ -80,6 +98,17 @@ TEST(PolicyNodeTest, NewFleetWaitsForEveryGatewayAndItsLegacyEntries) {
     fleet.run_for(5s);
   }
   EXPECT_EQ(fleet.count_serving_hosts(), 3);
+}
+
+TEST(PolicyNodeTest, ChangeFailsQuicklyOnceTheDatabaseIsKnownToHang) {
+  PolicyTestFleet fleet(2);
+  for (SimulatedHost& host : fleet.hosts) host.reaches_database = false;
+  fleet.run_for(4s);
+  for (const GatewayId id : {0, 1}) {
+    const Timestamp start_time = fleet.get_time();
+    EXPECT_EQ(fleet.revoke_session(id, 7), ChangeResult::database_unavailable);
+    EXPECT_LT(fleet.get_time() - start_time, 1s);
+  }
 }
 
 TEST(PolicyNodeTest, RetirementLowersTheMajority) {

@@ -146,7 +146,7 @@ void SimulatedPolicyFleet::start_process(GatewayId gateway_id) {
   for (const LogUpdate& update : host.disk.records) node.load_update(update);
   DiskState state = host.disk.state;
   if (bug_ != PlantedBug::restored_disk_is_trusted) state.trust = judge_disk_trust(state, host.mark);
-  node.finish_loading(state);
+  node.finish_loading(state, host.process->get_time());
   std::vector<PolicyMember> members;
   for (GatewayId id = 0; id < hosts.size(); ++id) members.push_back({id, "address"});
   node.set_fleet(std::move(members), true);

@@ -31,13 +31,13 @@ class PolicyFileTest : public testing::Test {
  protected:
   void write_revocation(SessionId session_id) {
     const LogUpdate update = written.revoke_session(session_id);
-    file.write_update(update, {written.log.get_position(), 1, DiskTrust::complete});
+    file.write_update(update, {{written.log.get_position(), 1, DiskTrust::complete}});
   }
 
   /// Returns the number of entries, and the trust.
   std::pair<std::size_t, DiskTrust> load_file(std::string_view owner_name = "owner") {
     TestLog loaded;
-    const DiskState state = PolicyFile(directory.get_path(), owner_name).load_log([&](const LogUpdate& update) {
+    const auto [state, tick_time] = PolicyFile(directory.get_path(), owner_name).load_log([&](const LogUpdate& update) {
       loaded.log.apply_update(update);
     });
     EXPECT_EQ(state.position, loaded.log.get_position());
@@ -77,7 +77,7 @@ TEST_F(PolicyFileTest, NeedsASnapshotAfterItsDeletion) {
   remove_all(path.parent_path());
   EXPECT_FALSE(file.is_intact());
   EXPECT_THROW(write_revocation(2), std::runtime_error);
-  file.write_update(written.log.create_snapshot(), {written.log.get_position(), 1, DiskTrust::complete});
+  file.write_update(written.log.create_snapshot(), {{written.log.get_position(), 1, DiskTrust::complete}});
   EXPECT_THAT(load_file(), testing::Pair(2, DiskTrust::complete));
 }
 
@@ -221,6 +221,20 @@ TEST_F(PolicyStoreTest, KeepsConnectionsButOpensOnlyResumingOnesAfterItsLease) {
   EXPECT_FALSE(store->check_claims(claims).admits_new_connection);
   claims.admission_time = get_wall_time() - 1min;
   EXPECT_TRUE(store->check_claims(claims).admits_new_connection);
+}
+
+TEST_F(PolicyStoreTest, RevocationOutlastsARefusedTokenFromAFastClock) {
+  store->set_serving_deadline(kNever);
+  const WallTime now = get_wall_time();
+  store->get_table().apply_changes({PolicyEntry{PolicyKind::session_revocation, 7, now.time_since_epoch().count()}});
+  std::ignore = store->check_claims(claims);
+  EXPECT_THAT(store->take_extended_revocations(), testing::IsEmpty());
+  claims.issue_time = now + 96h;
+  claims.expiry_time = now + 108h;
+  std::ignore = store->check_claims(claims);
+  store->get_table().apply_changes(
+      {PolicyImport{store->take_extended_revocations()}, ClockTick{100h, (now + 100h).time_since_epoch().count()}});
+  EXPECT_EQ(store->check_claims(claims).refusal, CloseReason::session_revoked);
 }
 
 TEST_F(PolicyStoreTest, RequestsRenewalWithinTheOverlapOfRotationFromFastClock) {
