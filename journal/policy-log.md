@@ -67,7 +67,7 @@ The search passed at once, which proved little, so these bugs were planted in th
 | A forwarded change has no version | 11 |
 | Acknowledgments count for any database; no joint quorum; a claim does not store its term | 0 |
 
-The last three need coincidences that the search does not draw, so those rules rest on the arguments above. The search also missed a real bug, because peers hid it: a
+The last three need coincidences that the search does not draw, so each of those rules has a directed test, which fails without it. The search also missed a real bug, because peers hid it: a
 gateway on another branch ignored the database's snapshot if only the blocks after it were ahead. A directed test of a forced term found it.
 
 ## Earlier reproducers

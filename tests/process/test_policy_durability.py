@@ -129,6 +129,16 @@ def test_end_applies_to_an_unseen_offline_token_from_a_fast_clock(fleet):
     assert host.get_refusal(token) == "session_ended"
 
 
+@pytest.mark.xfail(strict=True, reason="a gateway keeps the issue times that it has seen only in memory")
+def test_end_after_a_restart_applies_to_an_offline_token_and_its_renewal(fleet):
+    host = SteppedGateway(fleet)
+    token = issue_token_on_fast_clock(fleet, host)
+    renewed_token = host.gateway.call_api("POST", "/v1/tokens/renew", token=token)["token"]
+    host.restart_process()
+    host.gateway.call_api("POST", "/v1/sessions/7/end")
+    assert [host.get_refusal(token), host.get_refusal(renewed_token)] == ["session_ended"] * 2
+
+
 def test_end_applies_to_a_seen_offline_token_from_a_fast_clock_and_to_its_renewal(fleet):
     host = SteppedGateway(fleet)
     token = issue_token_on_fast_clock(fleet, host)

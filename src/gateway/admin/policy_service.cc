@@ -319,7 +319,8 @@ void PolicyService::commit_change(PolicyChange change) {
       result == ChangeResult::database_unavailable
           ? "the change is not confirmed, because the archive is unavailable: " + get_health().database_error
           : fmt::format("the change is not confirmed, because no majority of gateways [{}] has stored it; "
-                        "start the missing ones, or run `vuora gateway retire ID --force` for a lost one",
+                        "they must run this release with the same `archive`. Only for a gateway that is lost, run "
+                        "`vuora gateway retire ID --force`",
                         fmt::join(get_member_ids(), ", ")));
 }
 

@@ -147,6 +147,48 @@ TEST(PolicyNodeTest, ChangesThatAForcedTermLacksReturnWithTheirGateways) {
   }
 }
 
+TEST(PolicyNodeTest, GatewaysThatHaveReadAnotherDatabaseIdConfirmNoBlockOfThePreviousOne) {
+  PolicyTestFleet fleet(3);
+  const SimulatedDatabase backup = fleet.database;
+  fleet.hosts[0].unreachable_ids = {1, 2};
+  for (const GatewayId id : {1, 2}) fleet.hosts[id].reaches_database = false;
+  std::optional<ChangeResult> result;
+  fleet.hosts[0].get_node().submit_change(PolicyEntry{PolicyKind::session_revocation, 7},
+                                          [&](ChangeResult value) { result = value; });
+  while (!fleet.has_revocation(0, 7)) fleet.run_for(1ms);
+  fleet.restore_database(backup);
+  fleet.hosts[0].reaches_database = false;
+  // Each reads the new id, and loses the database before it can start a term.
+  fleet.check_host = [&](GatewayId id) {
+    const std::uint64_t database_id = fleet.hosts[id].get_node().get_replica().get_database_state().database_id;
+    fleet.hosts[id].reaches_database = id > 0 && database_id == backup.state.database_id;
+  };
+  fleet.run_for(4s);
+  ASSERT_FALSE(fleet.hosts[1].reaches_database || fleet.hosts[2].reaches_database);
+  fleet.hosts[0].unreachable_ids.clear();
+  fleet.run_for(3s);
+  EXPECT_TRUE(fleet.has_revocation(1, 7));
+  EXPECT_EQ(result, ChangeResult::majority_unavailable);
+}
+
+TEST(PolicyNodeTest, ChangeOfTheMembersNeedsThePreviousMajorityToo) {
+  PolicyTestFleet fleet(2);
+  fleet.check_host = [&](GatewayId id) {
+    if (id == 0 && fleet.hosts[0].get_table().get_settings().members.size() == 1) fleet.kill_process(1);
+  };
+  EXPECT_EQ(fleet.commit_change(0, MemberRetirement{1}), ChangeResult::majority_unavailable);
+  EXPECT_FALSE(fleet.hosts[1].is_running());
+}
+
+TEST(PolicyNodeTest, StartsNoTermUntilAMajorityHasStoredItsNumber) {
+  PolicyTestFleet fleet(3);
+  for (const GatewayId id : {1, 2}) fleet.hosts[id].disk_delay = 1'000h;
+  fleet.database.is_original = false;
+  fleet.run_for(10s);
+  EXPECT_FALSE(fleet.database.state.is_claimed());
+  EXPECT_EQ(fleet.count_serving_hosts(), 3);
+}
+
 TEST(PolicyNodeTest, RepairsADatabaseThatWasRestoredWithItsMemory) {
   PolicyTestFleet fleet(3);
   const SimulatedDatabase backup = fleet.database;
