@@ -1,7 +1,7 @@
 #include <algorithm>
 
+#include "core/policy/access_rules.h"
 #include "core/protocol/codec.h"
-#include "gateway/admin/access_rules.h"
 #include "gateway/admin/peer_channel.h"
 #include "gateway/admin/request_fields.h"
 #include "gateway/gateway_config.h"
