@@ -1,5 +1,6 @@
 #include "core/transport/path_receiver.h"
 
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
 #include "core/protocol/codec.h"

@@ -1,6 +1,7 @@
 #include "platform/io/periodic_task.h"
 
 #include <set>
+#include <utility>
 
 #include "platform/io/clock.h"
 #include "platform/io/process_settings.h"

@@ -1,5 +1,6 @@
 #include "core/session/endpoint/fake_fleet.h"
 
+#include <gtest/gtest.h>
 #include <algorithm>
 #include <stdexcept>
 

@@ -167,7 +167,7 @@ void TestGateway::deliver_to_gateway(Connection& connection, TestPacket& packet)
     const std::uint32_t nonce = connection.uplink_nonce++;
     boost::endian::store_big_u32(&packet.bytes[offsetof(ClientHeader, nonce)], nonce);
     const ByteVector sealed = seal_datagram(connection.uplink_cipher, nonce, sizeof(ClientHeader), packet.bytes);
-    ByteVector datagram = sealed;
+    ByteVector datagram(sealed.begin(), sealed.end());  // It is decrypted in place.
     shard_.handle_datagram({.bytes = datagram, .route = get_route(*connection.peer), .arrival_time = now_}, now_);
     observe_datagram(sealed);
   }
