@@ -28,6 +28,13 @@ Tunnelled datagrams are counted where the client reads them. **Two wrong guesses
 run of 46 sessions refuted at once, and that one second of lingering would do. In an overloaded run, 1,371 of 7,201 flows then
 lacked datagrams, and the checker blamed the ledger. A closed connection is now read until the gateway closes it.
 
+That is not enough on a congested network. In a run on 12 VMs that lost a tenth of its datagrams, 1,354 of 9,601 flows had fewer
+datagrams on the wire than in the ledger, and `flow_burst` showed bursts of 344 ms. Four of five examples lacked two
+datagrams of 109 bytes, the size of a tunnelled echo, and the bursts had rows 2 µs apart, which the packet socket would have joined. So
+the tunnel is the probable cause: TCP delivers late and at once, and a reset discards what it still holds. The packet socket
+cannot help, because it sees TCP's schedule and not the gateway's. The clients now record when a tunnel is in use. A failed burst or
+ledger case of such a flow is inconclusive and makes the run invalid, so the run neither passes nor blames the product.
+
 ### What only the relay can judge
 
 | Needs | Because |

@@ -77,13 +77,25 @@ Verdict get_verdict(const ClauseResult& result, bool is_run_valid) {
   return result.judged_count > result.inconclusive_count ? Verdict::holds : Verdict::not_exercised;
 }
 
-bool is_valid(const CheckContext& context) {
-  return context.run.status.is_finished && context.rig.get_invalidity_reasons().empty();
+std::int64_t count_unobserved_cases(const ClauseResults& results) {
+  std::int64_t count = 0;
+  for (const ClauseResult& result : results.values) count += result.unobserved_count;
+  return count;
+}
+
+bool is_valid(const CheckContext& context, const ClauseResults& results) {
+  return context.run.status.is_finished && context.rig.get_invalidity_reasons().empty() &&
+         count_unobserved_cases(results) == 0;
 }
 
 void decide_verdicts(const CheckContext& context, RunAnalysis& analysis) {
   std::vector<std::string>& failures = analysis.failures;
   for (const std::string& reason : context.rig.get_invalidity_reasons()) failures.push_back("invalid run: " + reason);
+  if (const std::int64_t count = count_unobserved_cases(analysis.clauses); count > 0) {
+    failures.push_back(fmt::format(
+        "invalid run: {} failed cases involve tunnelled datagrams, which only the relay counts and times exactly",
+        count));
+  }
   if (!context.run.status.is_finished) {
     failures.emplace_back("invalid run: it did not finish, so its records are incomplete");
     for (ClauseResult& result : analysis.clauses.values) {
@@ -93,7 +105,7 @@ void decide_verdicts(const CheckContext& context, RunAnalysis& analysis) {
   for (const Clause clause : kEnumValues<Clause>) {
     const ClauseResult& result = analysis.clauses[clause];
     analysis.clause_examples.push_back(result.examples);
-    const Verdict verdict = get_verdict(result, is_valid(context));
+    const Verdict verdict = get_verdict(result, is_valid(context, analysis.clauses));
     PromiseResult& promise = analysis.promises.at(get_promise_number(clause) - 1);
     if (verdict != Verdict::holds || exercises_promise(clause)) promise.verdict = std::max(promise.verdict, verdict);
     if (verdict <= Verdict::holds) continue;
@@ -250,7 +262,7 @@ RunAnalysis analyze_run(const RunRecords& run) {
   std::ranges::move(build_time_tables(run, totals.times, totals.groups), std::back_inserter(analysis.tables));
   analysis.tables.insert(analysis.tables.end(),
                          {build_host_table(run), build_cpu_table(run), build_validity_table(context.rig),
-                          build_clause_table(analysis.clauses, is_valid(context))});
+                          build_clause_table(analysis.clauses, is_valid(context, analysis.clauses))});
   analysis.groups = std::move(totals.groups);
   return analysis;
 }

@@ -32,6 +32,11 @@ class BurstMeter {
   WireRate rate_;
 };
 
+/// Returns when a tunnel's use can have been recorded that added to a burst. A flow near its rate drains one slowly.
+Interval find_burst_period(Duration end_time, Duration burst) {
+  return {end_time - burst - promise::kShareWindow, end_time + 1ns};
+}
+
 /// TCP merges the timestamps of the tunnelled datagrams that an overloaded relay has not read.
 bool may_have_wrong_timestamp(const RigHealth& rig, const SessionRecords& session, const WireRow& row) {
   return rig.is_count_disturbed(session, row.gateway, {row.time, row.time});
@@ -53,8 +58,10 @@ void check_pacing_rate(const CheckContext& context, const SessionRecords& sessio
     const WireRate capacity = link.get_settings(row.time).capacity;
     const Duration burst =
         meter.add_arrival(row.time, row.wire_bytes, capacity * promise::kMaxPacingGain, promise::kMaxDatagramWireBytes);
-    result.judge_timed_case(
-        burst <= promise::kMaxBurst, [&] { return may_have_wrong_timestamp(context.rig, session, row); },
+    result.judge_wire_case(
+        burst <= promise::kMaxBurst,
+        [&] { return session.has_used_tunnel(gateway, find_burst_period(row.time, burst)); },
+        [&] { return may_have_wrong_timestamp(context.rig, session, row); },
         [&] {
           return fmt::format(
               "{} got a burst of {:.2f} ms at {:g} times its link's {:g} Mbps from gateway {}, ending at {:.6f} s",
@@ -88,8 +95,10 @@ Duration check_flow_bursts(const CheckContext& context, const SessionRecords& se
     const WireRate rate = std::max(started_periods.top().rate, WireRate{1});
     const Duration burst = meter.add_arrival(row.time, row.wire_bytes, rate, promise::kMaxDatagramWireBytes);
     max_burst = std::max(max_burst, burst);
-    result.judge_timed_case(
-        burst <= promise::kMaxBurst, [&] { return may_have_wrong_timestamp(context.rig, session, row); },
+    result.judge_wire_case(
+        burst <= promise::kMaxBurst,
+        [&] { return session.has_used_tunnel(gateway, find_burst_period(row.time, burst)); },
+        [&] { return may_have_wrong_timestamp(context.rig, session, row); },
         [&] {
           return fmt::format("{} got a burst of {:.2f} ms at its pacing rate of {:.2f} Mbps, ending at {:.6f} s",
                              run.describe_session(session), to_milliseconds(burst), rate.to_mbps(),
@@ -108,8 +117,14 @@ Duration check_uplink_bursts(const RunRecords& run, const RigHealth& rig, Gatewa
     previous_bytes = sample.cumulative_bytes;
     const Duration burst = meter.add_arrival(sample.time, bytes, run.get_uplink_rate(), 0);
     max_burst = std::max(max_burst, burst);
-    result.judge_timed_case(
-        burst <= promise::kMaxBurst, [&] { return rig.is_relay_disturbed(gateway, {sample.time, sample.time}); },
+    result.judge_wire_case(
+        burst <= promise::kMaxBurst,
+        [&] {
+          return !select_rows(run.gateways[gateway].tunnel_uses, find_burst_period(sample.time, burst),
+                              &TunnelUseRow::time)
+                      .empty();
+        },
+        [&] { return rig.is_relay_disturbed(gateway, {sample.time, sample.time}); },
         [&] {
           return fmt::format("gateway {} sent a burst of {:.2f} ms of its uplink, ending at {:.6f} s", gateway,
                              to_milliseconds(burst), to_seconds(sample.time));

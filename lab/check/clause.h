@@ -35,6 +35,7 @@ struct alignas(64) ClauseResult {
   std::int64_t exempt_count = 0;  // Cases that the promise does not cover.
   std::int64_t violation_count = 0;
   std::int64_t inconclusive_count = 0;  // Failed cases that are left out, because the session's own rig was late.
+  std::int64_t unobserved_count = 0;    // Those of them that the rig could not observe. Any makes the run invalid.
   std::vector<std::string> examples;    // Of violations, or else of inconclusive cases.
 
   /// Counts one case. `describe_failure` returns its text, and is called only for the first few that fail.
@@ -55,6 +56,14 @@ struct alignas(64) ClauseResult {
     if (examples.size() < kMaxExampleCount) examples.push_back(describe_failure());
   }
 
+  /// The same for a case that depends on tunnelled datagrams if `is_unobserved` returns true. See TunnelUseRow.
+  void judge_wire_case(bool is_satisfied, const auto& is_unobserved, const auto& is_explained_by_rig,
+                       const auto& describe_failure) {
+    const bool is_excused = !is_satisfied && is_unobserved();
+    if (is_excused) ++unobserved_count;
+    judge_timed_case(is_satisfied, [&] { return is_excused || is_explained_by_rig(); }, describe_failure);
+  }
+
   /// Counts the cases of `other` as if they had been judged after this result's own.
   void add_cases(const ClauseResult& other) {
     if (violation_count == 0 && other.violation_count > 0) examples.clear();
@@ -67,6 +76,7 @@ struct alignas(64) ClauseResult {
     exempt_count += other.exempt_count;
     violation_count += other.violation_count;
     inconclusive_count += other.inconclusive_count;
+    unobserved_count += other.unobserved_count;
   }
 };
 

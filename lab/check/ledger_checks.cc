@@ -64,6 +64,11 @@ struct FlowAccount {
   std::int64_t unsent_frame_count = 0;
 };
 
+bool may_lack_tunnelled_datagrams(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
+  return account.ledger.sent.datagram_count > account.wire.datagram_count &&
+         session.has_used_tunnel(gateway, {-kEndOfTime, kEndOfTime});
+}
+
 class LedgerChecker {
  public:
   LedgerChecker(const CheckContext& context, ClauseResults& results)
@@ -149,10 +154,11 @@ class LedgerChecker {
   }
 
   /// A failure is inconclusive if the relay's own socket overflowed, because its counts then lack datagrams.
-  void judge_against_relay(Clause clause, const SessionRecords& session, GatewayId gateway, bool is_satisfied,
-                           const auto& describe_failure) {
-    results_[clause].judge_timed_case(
-        is_satisfied, [&] { return context_.rig.has_lost_count(session, gateway); }, describe_failure);
+  void judge_against_relay(Clause clause, const SessionRecords& session, GatewayId gateway, const FlowAccount& account,
+                           bool is_satisfied, const auto& describe_failure) {
+    results_[clause].judge_wire_case(
+        is_satisfied, [&] { return may_lack_tunnelled_datagrams(session, gateway, account); },
+        [&] { return context_.rig.has_lost_count(session, gateway); }, describe_failure);
   }
 
   void check_sent(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
@@ -163,7 +169,10 @@ class LedgerChecker {
       const Traffic missing_limit = account.before_host_loss + (state.has_crash ? doubt : Traffic{});
       return is_within(sent, account.wire + doubt) && is_within(account.wire, sent + missing_limit);
     };
-    if (!is_within_doubt({})) ++doubts_[gateway].session_count;
+    if (!is_within_doubt({})) {
+      ++doubts_[gateway].session_count;
+      if (may_lack_tunnelled_datagrams(session, gateway, account)) ++doubts_[gateway].tunnelled_count;
+    }
     const bool is_bounded = is_within_doubt(
         {kMaxSendMessage.datagram_count * state.kill_count, kMaxSendMessage.wire_bytes * state.kill_count});
     const bool is_declared = sent == account.wire || !account.ledger.is_complete || sent == Traffic{};
@@ -171,7 +180,7 @@ class LedgerChecker {
       ++results_[Clause::ledger_sent].exempt_count;
       return;
     }
-    judge_against_relay(Clause::ledger_sent, session, gateway, is_bounded && is_declared, [&] {
+    judge_against_relay(Clause::ledger_sent, session, gateway, account, is_bounded && is_declared, [&] {
       return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
                          format_traffic(sent), format_traffic(account.wire),
                          is_bounded ? ", and no record says that it may lack its tail" : "");
@@ -180,7 +189,7 @@ class LedgerChecker {
 
   void check_delivery(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
     const auto judge_bound = [&](std::string_view name, Traffic traffic, std::string_view limit_name, Traffic limit) {
-      judge_against_relay(Clause::ledger_delivery, session, gateway, is_within(traffic, limit), [&] {
+      judge_against_relay(Clause::ledger_delivery, session, gateway, account, is_within(traffic, limit), [&] {
         return fmt::format("{}: {} {}, but {} only {}", describe_flow(session, gateway), name, format_traffic(traffic),
                            limit_name, format_traffic(limit));
       });
@@ -235,8 +244,9 @@ void check_crash_doubts(const CheckContext& context, std::span<const CrashDoubt>
     if (kill_count == 0) continue;
     const CrashDoubt& doubt = doubts[gateway];
     const std::int64_t limit = kill_count * doubt.thread_count.value_or(1) * std::int64_t{kMaxBatchBurstCount};
-    results[Clause::ledger_sent].judge_timed_case(
-        doubt.session_count <= limit, [&] { return context.rig.has_lost_count(gateway); },
+    results[Clause::ledger_sent].judge_wire_case(
+        doubt.session_count <= limit, [&] { return doubt.session_count - doubt.tunnelled_count <= limit; },
+        [&] { return context.rig.has_lost_count(gateway); },
         [&] {
           return fmt::format(
               "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,

@@ -44,6 +44,15 @@ void load_gateway_rows(RunRecords& run, const fs::path& directory) {
   }
 }
 
+void load_tunnel_uses(RunRecords& run, const fs::path& directory) {
+  std::vector<TunnelUseRow> rows = read_valid_table<TunnelUseRow>(directory, run.scenario);
+  sort_rows(rows, &TunnelUseRow::time);
+  for (const TunnelUseRow& row : rows) {
+    run.sessions[row.session_id].tunnel_uses.push_back(row);
+    run.gateways[row.gateway].tunnel_uses.push_back(row);
+  }
+}
+
 void load_placement(RunRecords& run, const fs::path& directory) {
   for (const SessionHostRow& row : read_valid_table<SessionHostRow>(directory, run.scenario)) {
     run.sessions[row.session_id].host_index = row.host_index;
@@ -316,6 +325,7 @@ RunRecords::RunRecords(const fs::path& run_directory, Shard run_shard)
       [&] { load_gateway_rows(*this, directory); },
   });
   load_placement(*this, directory);
+  load_tunnel_uses(*this, directory);
   std::vector<EventRow> events = read_valid_table<EventRow>(directory, scenario);
   // A start that waited for a draining gateway's exit follows the kill that caused that exit.
   std::ranges::sort(events, {}, [this](const EventRow& row) {

@@ -50,10 +50,16 @@ struct SessionRecords {
   std::vector<MessageRow> messages;   // Each end's in the order written.
   std::vector<ChannelRow> channels;   // The same.
   std::vector<LedgerRow> ledger;
+  std::vector<TunnelUseRow> tunnel_uses;  // By time.
   std::vector<Attachment> attachments;
   std::set<GatewayId> wire_gateways;  // Those in `wire`.
 
   [[nodiscard]] bool is_judged() const { return scope == SessionScope::judged; }
+  /// Returns whether `tunnel_uses` has a row of `gateway` in `interval`.
+  [[nodiscard]] bool has_used_tunnel(GatewayId gateway, Interval interval) const {
+    return std::ranges::count(select_rows(tunnel_uses, interval, &TunnelUseRow::time), gateway,
+                              &TunnelUseRow::gateway) > 0;
+  }
   /// Returns null if the frame was never captured.
   [[nodiscard]] const CapturedRow* find_frame(std::int64_t frame_index) const;
   [[nodiscard]] std::span<const SendRow> find_sends(std::int64_t frame_index) const;
@@ -99,8 +105,9 @@ struct AttachedLoad {
 
 struct GatewayRecords {
   std::uint32_t host_index = 0;
-  std::vector<WireSample> wire;   // By time.
-  std::vector<UplinkRow> uplink;  // By time.
+  std::vector<WireSample> wire;           // By time.
+  std::vector<UplinkRow> uplink;          // By time.
+  std::vector<TunnelUseRow> tunnel_uses;  // By time.
   std::vector<Fault> faults;
   IntervalSet stalls;  // When the process did not run: injected pauses, and those of up to 300 ms that its host caused.
   IntervalSet hangs;   // The longer ones that its host caused.

@@ -13,7 +13,8 @@ namespace {
 /// Every shard gets all of the other tables.
 using DividedRows = boost::mp11::mp_list<CapturedRow, OutcomeRow, SendRow, WireRow, ArrivalRow, RelayDropRow,
                                          MessageRow, ChannelRow, UplinkRow>;
-using RoutedRows = boost::mp11::mp_push_back<DividedRows, LedgerRow, RigDelayRow, ConnectionRow, StateRow>;
+using RoutedRows =
+    boost::mp11::mp_push_back<DividedRows, LedgerRow, RigDelayRow, TunnelUseRow, ConnectionRow, StateRow>;
 
 constexpr std::size_t kRoutedBatchSize = 128'000;
 
@@ -105,7 +106,8 @@ void ShardPlan::route_table(const std::filesystem::path& run_directory, const Ro
         std::ranges::for_each(shards, add_row);
         // A gateway's traffic includes that of its standbys, and the first shard sums the small tables.
         const std::size_t other_index = [&]() -> std::size_t {
-          if constexpr (std::same_as<Row, WireRow>) return row.gateway % shard_count_;
+          if constexpr (std::same_as<Row, WireRow> || std::same_as<Row, TunnelUseRow>)
+            return row.gateway % shard_count_;
           return boost::mp11::mp_contains<DividedRows, Row>::value ? shards.front() : 0;
         }();
         if (std::ranges::find(shards, other_index) == shards.end()) add_row(other_index);

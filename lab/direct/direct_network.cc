@@ -84,6 +84,7 @@ DirectNetwork::DirectNetwork(const Scenario& scenario, DirectConfig config, Endp
   if (config_.role == Role::client) {
     sockets_.emplace(scenario, std::move(options), dispatcher_, reader_, static_cast<PacketRouter&>(*this));
     loop.set_discard_handler(std::bind_front(&DirectNetwork::record_discard, this));
+    tunnel_table_.emplace(config_.run_directory, config_.part_name);
     if (config_.is_tapped) arrivals_.emplace(config_.run_directory, config_.part_name, config_.start_time);
   }
 
@@ -124,6 +125,13 @@ void DirectNetwork::deliver_overdue_packets(Timestamp now) {
 
 void DirectNetwork::finish_endpoint() {
   if (--open_endpoint_count_ == 0) config_.handle_finish();
+}
+
+void DirectNetwork::record_tunnel_use(const PacketHeader& header, Timestamp now) {
+  Timestamp& last_time = tunnel_use_times_[{header.session_id, header.gateway}];
+  if (!tunnel_table_ || now < last_time + kTunnelUseInterval) return;
+  last_time = now;
+  tunnel_table_->append_row({static_cast<std::uint32_t>(header.session_id), header.gateway, now - config_.start_time});
 }
 
 void DirectNetwork::route_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) {
@@ -170,6 +178,7 @@ void DirectNetwork::record_discard(const std::string& address, ByteView datagram
   if (!session_id) return;
   const PacketHeader header{.gateway = find_gateway(address), .session_id = *session_id};
   const Timestamp now = get_monotonic_time();
+  record_tunnel_use(header, now);
   model_->record_tunnelled_datagram(header, datagram.size(), now);
   model_->record_drop(header, datagram.size(), RelayDropCause::client_absent, now);
 }

@@ -64,6 +64,18 @@ struct ArrivalRow {
   std::uint32_t gap_wire_bytes = 0;
 };
 
+inline constexpr Duration kTunnelUseInterval = 100ms;
+
+/// In a run without a relay, a connection tunnelled datagrams at `time` or up to kTunnelUseInterval later. Their `wire`
+/// rows have the time at which the client read them, and lack those that a reset or a kill left in a TCP buffer.
+struct TunnelUseRow {
+  static constexpr std::string_view kTableName = "tunnel_uses";
+
+  std::uint32_t session_id = 0;
+  GatewayId gateway = 0;
+  Duration time{};
+};
+
 VUORA_ENUM(RelayDropCause, uplink_queue, link_queue, random_loss, mtu, udp_blocked, partition, stale_address,
            client_absent, policer, uplink_loss, host_network);
 
@@ -224,8 +236,10 @@ struct HostTimeRow {
   double disk_wait_s = 0;
   double steal_s = 0;
   double idle_s = 0;
-  std::int64_t sent_bytes = 0;  // This and the next omit loopback.
+  std::int64_t sent_bytes = 0;  // This and the rest omit loopback.
   std::int64_t received_bytes = 0;
+  std::int64_t sent_packets = 0;
+  std::int64_t received_packets = 0;
 };
 
 static_assert(sizeof(CapturedRow) == 48 && sizeof(OutcomeRow) == 40 && sizeof(WireRow) == 24 &&

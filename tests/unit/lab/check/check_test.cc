@@ -109,6 +109,23 @@ TEST_F(CheckTest, DividesFrameDelayIntoPhasesAndNamesLongestFreeze) {
   EXPECT_EQ(summary["hosts"][0]["stolen_percent"], 50);
 }
 
+TEST_F(CheckTest, MarksRunInvalidIfFailedCaseInvolvesUnobservedTunnel) {
+  run_.add_row(TunnelUseRow{.time = 1s});
+  EXPECT_EQ(check_rows(), 0);
+  run_.add_delivery({.time = 4s, .datagram_count = 100, .wire_bytes = 150'000});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.add_row(TunnelUseRow{.time = 3950ms});
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+}
+
+TEST_F(CheckTest, BlamesLedgerForUncountedDatagramOnlyWithoutTunnel) {
+  run_.add_ledger_row("sent", "", {1, {109}});
+  run_.add_ledger_row("dropped", "unknown", {1, {109}});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.add_row(TunnelUseRow{.time = 1s});
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+}
+
 TEST_F(CheckTest, AttributesFailureOnlyToRelayThreadOfItsSession) {
   run_.get_rows<OutcomeRow>().back().time = 6260ms;
   run_.add_row(RigDelayRow{.time = 6260ms, .lateness = 1s, .shard_index = 1, .shard_count = 2});

@@ -140,7 +140,7 @@ class SyntheticRun {
 
   TemporaryDirectory directory_;
   Tables<CapturedRow, OutcomeRow, SendRow, WireRow, RelayDropRow, MessageRow, ChannelRow, UplinkRow, LedgerRow,
-         EventRow, ProcessRow, RigDelayRow, HostLoadRow, HostTimeRow, SessionHostRow, GatewayHostRow>
+         EventRow, ProcessRow, RigDelayRow, HostLoadRow, HostTimeRow, TunnelUseRow, SessionHostRow, GatewayHostRow>
       tables_;
   std::map<std::uint32_t, std::int64_t> next_frame_indexes_;
 };
