@@ -2,12 +2,144 @@
 
 ## Problem
 
-A light frame took the gateway 21 µs at 779f3ced, half of it in our own code: 23,000 instructions, and about 140 prefetched
-cache lines. The aim was 4 to 6 µs for that half.
+A light frame took the gateway 21 µs at 779f3ced, half of it in our own code. The aim was 4 to 6 µs for that half, and half of
+the total once small frames also leave TCP. **The first aim is missed.** The counts fell by a fifth, and the time by less.
 
-`benchmarks/frame_cost.py` counts the instructions and modelled cache misses of a frame in the simulator.
+## Result
 
-## The tick
+779f3ced against the same commit with only this entry's gateway and encoder changes, so that both have one rig. Three
+alternating rounds on a 32-core EPYC VM, and `vuora check` passed on all 18 runs. Cores are over 5 s of the steady state, under
+`perf` at 2,500 Hz. The two loads of `idle.csv` ran at once, on 8 and 24 cores.
 
-A thread with only light streams ran every millisecond. At 2 ms, the gateway takes 4 to 8% less CPU time with 250 sessions and
-3 to 8% less with 1,500, and the light p99 rises by 1.1 to 1.2 ms. A thread that reads a heavy stream keeps its short tick.
+| Load | Cores at 779f3ced | Now | Ratio of the medians | Target | Light p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 250 light sessions | 0.565, 0.583, 0.514 | 0.473, 0.481, 0.464 | **0.84** | 0.5 | 1.7 to 2.7 |
+| 1,500 light sessions | 2.59, 2.63, 2.48 | 2.26, 2.24, 2.20 | **0.87** | 0.5 | 2.3 to 3.5 |
+| `full_gateway.toml` | 4.36, 4.52, 4.31 | 4.37, 4.23, 3.98 | **0.97**, within the noise | 0.75 | 2.44-2.55 to 2.52-2.55 |
+
+One run of each at 6c1ea7d6, with all other changes and its own relay, took 0.502, 2.52 and 4.35 cores. I did not find out
+whether the second figure is noise.
+
+Where the time goes, in µs of the gateway's CPU time for each frame, from the profiles' shares. The limit is a bare relay over
+TCP, measured on a Xeon whose frame took 21 µs.
+
+| Load | Kernel | Our code, the cipher and libc | All | Limit |
+| --- | --- | --- | --- | --- |
+| 250 light sessions | 23.3 to 20.1 | 14.4 to 11.4 | 37.7 to 31.5 | 9 |
+| 1,500 light sessions | 17.0 to 15.2 | 11.8 to 9.7 | 28.8 to 24.9 | 9 |
+
+In `full_gateway.toml`, the kernel has 57% of the samples, our code 25% (27% before), the cipher 12.5% and libc 5%. Its
+call-center frames, in ms beyond the one-way delay, in one run. No phase changed, and the slowest frames are the largest.
+
+| Phase | Typical | p99 | p99.9 |
+| --- | --- | --- | --- |
+| Capture to the gateway's queue, with the wait for the tick | 0.54 | 1.08 | 1.90 |
+| In the queue | 0.02 | 0.28 | 0.65 |
+| First to last datagram | 0 | 0 | 3.08 |
+| Last datagram to shown: the link, the relay and the client | 0.70 | 1.70 | 4.18 |
+| **All** | **1.28** | **2.52** | **8.24** |
+| All, at 779f3ced | 1.29 | 2.55 | 8.16 |
+| **Limit:** the frame's wire bytes on its 100 Mbps link | 0.08 | 0.84 | 6.37 |
+
+## Counting
+
+`benchmarks/frame_cost.py` runs 100 sessions of `idle.csv` for one second in the simulator, under callgrind. It assigns each
+instruction to the core that the lab called. Valgrind has no AVX-512, so one pass of AES-GCM counts about 2,400. The gateway
+and the desktop make one pass, and the client two. The simulator also runs a cycle for each event, where a busy worker runs
+one for 4 to 20 frames: that is 1,200 of the gateway's count.
+
+| After each change, in order | Gateway | Desktop | Client |
+| --- | --- | --- | --- |
+| 779f3ced | 23,280 | 8,800 | 14,060 |
+| A visit without a backlog makes no forecast, turn size or plan | 21,400 | 8,800 | 14,060 |
+| One prefetch in each cycle, by kind of event; an unrolled ledger copy | 20,170 | 8,730 | 13,690 |
+| Fragment sets without vectors; a stored jitter; no analysis of a lone datagram | 19,210 | 8,720 | 13,450 |
+| `vuora/3` | 18,880 | 8,810 | 13,490 |
+| An encoder that writes through a pointer | 18,380 | 7,750 | 12,390 |
+| ISA-L's CRC-32; only a record's used words are saved; a flat set of sent frames | 18,400 | 5,490 | 11,350 |
+
+The gateway's changes left the tables of five simulated scenarios the same, bit for bit. `call_center.csv` went from 24,880, 10,050 and 17,250 to 19,980, 6,730 and
+14,540. The ends were not timed.
+
+**Modelled cache misses did not move:** 1,118 lines of code and 216 of data for each frame before, and 1,075 and 210 after.
+I had expected time to follow instructions. The removed ones were mostly repeats, whose code and data were already cached.
+
+What remains, for the gateway:
+
+| Part | Instructions |
+| --- | --- |
+| Feedback, at 0.27 reports for each frame; 1,800 are the rate controller's | 3,700 |
+| The three visits: starting the frame 800, scheduling 1,500, the checks of each visit 2,000 | 4,300 |
+| Sealing | 2,700 |
+| Decoding and admitting the frame | 1,700 |
+| Planning and recording the burst; 170 are the ledger's 488 bytes | 1,500 |
+| The shared pacer | 1,200 |
+| Checkpoints, at 0.25 for each frame | 930 |
+| Prefetching; loads and shares; health | 900; 520; 170 |
+
+In a real gateway's profile, prefetching is 17% of our code's samples, and no other instruction has over 1%.
+
+## The tick, and the threads
+
+A thread with only light streams ran every millisecond, and each of its workers made three `epoll` calls and two cycles.
+Now a worker without heavy streams makes two calls and one cycle, and a thread with over 6,000 events a second runs every 2 ms.
+It returns to 1 ms while a pacer holds a frame, because a path's burst tolerates only that much lateness.
+
+Three rounds on a 32-core EPYC VM, with both loads at once on separate cores. Each variant differs from the second in one thing.
+
+| Variant | Cores, 250 sessions | Cores, 1,500 | Light p99 with 1,500, ms |
+| --- | --- | --- | --- |
+| 779f3ced | 0.564, 0.591, 0.572 | 2.71, 2.76, 2.51 | 2.3 to 2.5 |
+| **All changes** | 0.516, 0.518, 0.469 | 2.46, 2.35, 2.18 | 3.5 |
+| The old tick of 1 ms | 0.563, 0.553, 0.489 | 2.56, 2.54, 2.24 | 2.2 to 2.3 |
+| Link-time optimization | 0.505, 0.499, 0.463 | 2.43, 2.33, 2.04 | 3.4 to 3.6 |
+| jemalloc with huge pages, in every process | 0.511, 0.520, 0.441 | 2.39, 2.32, 2.10 | 3.4 to 3.5 |
+
+So the tick buys 3 to 8% for 1.2 ms. A thread that reads a heavy stream keeps its short tick, so a storm's delay is unchanged.
+All threads together then sleep about 12,000 times a second, and [fewer sleeps raise the p99](per-message-cost.md).
+
+**Shares.** Every worker computed all shares 20 times a second, under a lock that each health sample also took. Now a worker
+leaves its load in a slot, and whichever completes half of the loads computes and publishes. With up to three workers, as in
+every fault seed, nothing changes. With eight, simulated `storm.toml` and `weighted.toml` have share errors of 3.76 and 4.59%,
+against 3.66 and 4.61%.
+
+**The cap of 16 workers** came from a bit mask, and from each thread watching every worker for lateness. A thread now stands in
+for three others, and the cap is 256. The pacer keeps its lock, now with a short spin. The health monitor keeps its own.
+
+## Why 4,000 sessions collapsed
+
+The machine ran out of cores. With the relay, the gateway took 10 of 32 and only 4 were idle, for both builds. The rig was
+0.6 to 3.3 s late, late frames needed keyframes, and the pacing rate fell to 0.5 to 0.8 Gbps. With the link model inside the
+clients, one run each:
+
+| Load | Gateway's cores; idle | Result |
+| --- | --- | --- |
+| 3,000 call-center sessions | 4.5; 19 | Every promise holds. Light p99 4.0 ms. 341 MB, against 330 at 779f3ced |
+| The same beside a storm of 200 | 7.9; 10 | Every promise holds. p99 2.7 ms |
+| 5,000 call-center sessions | 9.7; 6 | Every promise holds. Light p99 7.7 ms |
+| The same beside a storm of 200 | 11.1; 3 | The CPU limit halves the pacing rate. p99 147 ms |
+| Three times `full_gateway.toml`, at 30 Gbps | 11.5; 2 | 20 Gbps, p99 61 ms. Invalid: the rig was late |
+
+Twice `full_gateway.toml`, with the default relay, carried 19.1 Gbps on 8 cores. That run was invalid too, at a p99 of 43 ms. I did not run
+779f3ced with that load on this machine. On a Xeon, it had passed at 6.6 ms.
+
+## Wire bytes
+
+`call_center.csv` takes 1.14 wire bytes for each payload byte on a link without jitter, and 1.28 with 0.3 ms. The difference is
+the train of padding that verifies the link's rate every 2 s, whenever timing is too noisy for a small frame to do so.
+Trains of half the size give 1.22. But of 16 sessions whose link fell from 100 to 70 Mbps, some then missed the fall, and broke
+promise 3's burst bound 17 times, against none. So the trains stay. Even headers of 10 bytes less would gain only 0.01.
+
+## Not done
+
+| Option | Gain | Why not |
+| --- | --- | --- |
+| Link-time optimization | 15% of the gateway's instructions; 1 to 6% of its time | Each link then takes a minute of CPU time, which no cache saves. It suits a release build. |
+| Higher inlining limits | 7% of the instructions, no fewer misses | Not timed. |
+| Huge pages | 0 to 6% | A first touch can stall a worker [for 8 to 30 ms](cold-memory.md), and it needs another allocator. |
+| One visit, with rate targets and grants on a timer | At most 1,300 instructions, or about 1.5%, by the profile | Not built. A target would fall later, and the visit after a send would need a second copy of the timers' logic. |
+| A decoder with a local index | None | It stays, because it is as short as the old one. |
+
+The kernel has 60% of a light frame. In one profile on a busy Xeon, `sendmmsg` had 16% of all samples, `recv` 14%, of which
+TCP's acknowledgments were 8, checkpoints 5%, sleeping 5% and `epoll` 3%. So **fewer and cheaper messages are what remains**.
+Reports and checkpoints are about a tenth of the time each, and promise 4 needs only one of them to be this frequent.
