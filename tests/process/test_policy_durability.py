@@ -355,6 +355,7 @@ def test_gateway_that_resumes_from_a_pause_signs_no_token_without_the_changes_th
     origin, _, paused = fleet.start_gateways(3, archive=postgres.urls[0])
     headers = {"Authorization": "Bearer " + (paused.data_directory / "admin.token").read_text().strip()}
     connection = http.client.HTTPConnection(paused.settings["admin_bind"], timeout=60)
+    time.sleep(2)  # An end does not wait for a peer whose call failed in the last 2 s, as before that peer's start.
     with pause_gateways([paused]):
         origin.call_api("POST", "/v1/sessions/7/end")
         connection.request("POST", "/v1/tokens", '{"session_id": 7}', headers)
