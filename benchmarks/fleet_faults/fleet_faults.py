@@ -53,7 +53,7 @@ class FaultBenchmark:
 
     def print_usage(self, start_time: float, end_time: float) -> None:
         lateness = [event for role in self.rig.events for event in self.rig.read_events(role, "late", start_time)]
-        moves = self.rig.read_events("desktop", "active", start_time)
+        moves = self.rig.read_moves(start_time)
         step_s = max(1, (end_time - start_time) // 15) if self.is_verbose else end_time - start_time
         for index in range(round((end_time - start_time) / step_s)):
             first, last = start_time + index * step_s, start_time + (index + 1) * step_s
@@ -63,7 +63,7 @@ class FaultBenchmark:
             causes = collections.Counter(event.cause for event in moves if first <= event.time_s < last)
             print(
                 f"    {first - start_time:3.0f}-{last - start_time:3.0f} s: cores: {cores};"
-                f" {rates['dials']:.0f} dials/s; ends up to {late_ms} ms late; activations {dict(causes)}"
+                f" {rates['dials']:.0f} dials/s; ends up to {late_ms} ms late; moves {dict(causes)}"
             )
         if self.is_verbose:
             print(f"    dials since each gateway's start: {self.rig.sum_dial_metrics()}")
@@ -82,7 +82,7 @@ class FaultBenchmark:
         return {session_id: times.get(session_id, math.inf) - start_time for session_id in session_ids}
 
     def list_moved_ids(self, start_time: float) -> set[int]:
-        events = self.rig.read_events("desktop", "active", start_time)
+        events = self.rig.read_moves(start_time)
         return {event.session_id for event in events if event.cause != BALANCING_CAUSE}
 
     def kill_silently(self, victims: list[Gateway]) -> tuple[float, set[int]]:

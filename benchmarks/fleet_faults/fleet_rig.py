@@ -287,6 +287,16 @@ class FleetRig:
     def read_primaries(self) -> dict[int, int]:
         return {event.session_id: event.gateway_id for event in self.read_events("desktop", "active")}
 
+    def read_moves(self, start_time: float) -> list[Event]:
+        """Omits a session that becomes active again on the gateway that it had."""
+        primaries: dict[int, int] = {}
+        moves = []
+        for event in self.read_events("desktop", "active"):
+            if primaries.get(event.session_id, event.gateway_id) != event.gateway_id and event.time_s >= start_time:
+                moves.append(event)
+            primaries[event.session_id] = event.gateway_id
+        return moves
+
     def save_logs(self, output_directory: Path) -> None:
         output_directory.mkdir(parents=True, exist_ok=True)
         for path in [*self.directory.glob("*.log"), *self.directory.glob("*.events")]:
