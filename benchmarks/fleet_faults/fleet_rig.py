@@ -161,6 +161,8 @@ class FleetRig:
         )
         self.cleanup.callback(run_program, "nft", "flush", "set", "ip", "rig", "silent")
         self.cleanup.callback(self.kill_gateways, self.gateways)
+        # The default is a quarter of the host's cores, which these gateways share.
+        handshake_core_count = max(len(os.sched_getaffinity(0)) / 4 / self.size.gateway_count, 0.05)
         for gateway_id in range(self.size.gateway_count):
             host = get_gateway_host(gateway_id)
             gateway = self.fleet.add_gateway(
@@ -168,6 +170,7 @@ class FleetRig:
                 etcd_endpoints=etcd.urls,
                 archive=archive.urls[0],
                 max_sessions=self.size.slot_count,
+                handshake_core_count=handshake_core_count,
                 uplink_mbps=10 * self.size.slot_count,
                 **{
                     f"{name}_bind": f"{host}:{7400 + index}" for index, name in enumerate(("desktop", "client", "peer"))

@@ -18,6 +18,9 @@ namespace {
 /// A thread usually carries two such workers. They get one each when small messages, such as audio, double their load.
 constexpr WireRate kRatePerShard = WireRate::from_mbps(1'250);
 constexpr double kSessionsPerShard = 250;
+/// Longer than kMaxLoneStall, which moves no session.
+constexpr Duration kStaleDialAge = 400ms;
+constexpr Duration kStaleDialDelay = 1s;
 
 void set_dscp(int socket, int dscp) {
   const int traffic_class = dscp << 2;  // The low two bits are for ECN.
@@ -77,8 +80,10 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
                                          .handle_connection = assign_connection,
                                          .admit_dial = std::bind_front(&DataPlane::admit_dial, this),
                                          .record_cost = std::bind_front(&GatewayCore::record_handshake_cost, &core_)};
-  const HandshakeLimits limits{.thread_count =
-                                   static_cast<std::size_t>(std::ceil(config.core.handshake_budget.core_count))};
+  const HandshakeLimits limits{
+      .thread_count = static_cast<std::size_t>(std::ceil(config.core.handshake_budget.core_count)),
+      .stale_dial_age = kStaleDialAge,
+      .stale_dial_delay = kStaleDialDelay};
   acceptors_.push_back(std::make_unique<TlsAcceptor>(config.desktop_bind_address, Role::desktop, callbacks, limits));
   start_client_acceptors(config, callbacks, limits);
 }

@@ -15,6 +15,7 @@
 #include "platform/io/clock.h"
 #include "platform/io/handshake_eviction_order.h"
 #include "platform/io/process_settings.h"
+#include "platform/io/socket_option.h"
 #include "platform/io/tcp_socket.h"
 #include "platform/io/tls_handshake.h"
 
@@ -34,6 +35,7 @@ struct PendingHandshake {
   std::uint64_t id = 0;
   Descriptor socket;
   asio::steady_timer timer;
+  std::optional<asio::steady_timer> hold_timer;
   SocketAddress peer_address;
   Secret key_secret{};
   std::unique_ptr<StreamLayer> layer;
@@ -164,12 +166,32 @@ class TlsAcceptor::Listener {
     } else if (!tls.has_verified_hello()) {
       wait_for_input(*handshake);
       return;
-    } else if (poll_socket(handshake->socket.native_handle(), POLLRDHUP, 0)) {
-      ++failed_count_;  // After a pause, the backlog is full of dials that their endpoints have abandoned.
+    } else {
+      eviction_order_.set_source(handshake->id, {.is_verified = true, .id = tls.get_claims().session_id});
+      const auto info = get_socket_option<tcp_info>(handshake->socket.native_handle(), IPPROTO_TCP, TCP_INFO);
+      if (Duration{info.tcpi_last_data_recv * 1ms} >= limits_.stale_dial_age) {
+        hold_dial(*handshake);
+      } else {
+        admit_dial(handshake);
+      }
+      return;
+    }
+    erase_handshake(handshake->id);
+  }
+
+  void hold_dial(PendingHandshake& handshake) {
+    handshake.hold_timer.emplace(context_, limits_.stale_dial_delay).async_wait([this, id = handshake.id](auto) {
+      if (const auto entry = pending_.find(id); entry != pending_.end()) admit_dial(entry->second);
+    });
+  }
+
+  void admit_dial(const HandshakePointer& handshake) {
+    TlsHandshake& tls = *handshake->tls;
+    if (poll_socket(handshake->socket.native_handle(), POLLRDHUP, 0)) {
+      ++failed_count_;  // The endpoint has abandoned the dial.
     } else if (const std::optional<DialRefusal> refusal = callbacks_.admit_dial(tls.get_claims(), tls.get_request())) {
       tls.send_refusal(*refusal);
     } else {
-      eviction_order_.set_source(handshake->id, {.is_verified = true, .id = tls.get_claims().session_id});
       start_key_exchange_step(handshake);
       return;
     }

@@ -17,10 +17,7 @@ namespace {
 
 class TlsAdmissionTest : public testing::Test {
  protected:
-  void start_acceptor() {
-    acceptor.emplace(resolve_address("127.0.0.1:0"), Role::client, callbacks,
-                     HandshakeLimits{.timeout = kTestTimeout, .thread_count = 3});
-  }
+  void start_acceptor() { acceptor.emplace(resolve_address("127.0.0.1:0"), Role::client, callbacks, limits); }
 
   [[nodiscard]] FileDescriptor open_socket() const {
     FileDescriptor socket = start_tcp_connect(acceptor->get_address());
@@ -50,6 +47,7 @@ class TlsAdmissionTest : public testing::Test {
         return DialRefusal{.retry_delay = 70ms, .gateways = {{1, "", std::string(900, 'a')}}};
       },
       .record_cost = [this](Duration cost) { cost_count += cost > 0s ? 1 : 0; }};
+  HandshakeLimits limits{.timeout = kTestTimeout, .thread_count = 3};
   std::optional<TlsAcceptor> acceptor;
 };
 
@@ -103,6 +101,16 @@ TEST_F(TlsAdmissionTest, ChargesNoBudgetForDialThatWasAbandonedInBacklog) {
 
   EXPECT_TRUE(wait_until([this] { return acceptor->get_counters().failed_count == 1; }));
   EXPECT_EQ(dial_count, 0);
+}
+
+TEST_F(TlsAdmissionTest, AdmitsStaleDialOnlyAfterDelay) {
+  limits.stale_dial_age = 0ms;
+  limits.stale_dial_delay = 50ms;
+  start_acceptor();
+  const Timestamp start_time = get_monotonic_time();
+  std::ignore = connect_tls(acceptor->get_address(), issue_test_token(), kTestTimeout);
+
+  EXPECT_GE(get_monotonic_time() - start_time, limits.stale_dial_delay);
 }
 
 TEST_F(TlsAdmissionTest, PassesOnOtherProtocolsWithReceivedBytes) {
