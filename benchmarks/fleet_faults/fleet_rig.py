@@ -30,8 +30,6 @@ MAX_GROUP_SIZE = 2_000
 SAMPLE_INTERVAL_S = 0.5
 # RLIMIT_NPROC does not apply to root, so the gateways run as another user, with a capability for the rig's files.
 GATEWAY_COMMAND_PREFIX = ["setpriv", "--reuid=54322", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
-# A process of ends stands for a thousand hosts, whose CPU time busy gateways could not take.
-END_COMMAND_PREFIX = ["nice", "--adjustment=-10"]
 FIREWALL_RULES = """
 table ip rig {
   set silent { type ipv4_addr; }
@@ -161,8 +159,6 @@ class FleetRig:
         )
         self.cleanup.callback(run_program, "nft", "flush", "set", "ip", "rig", "silent")
         self.cleanup.callback(self.kill_gateways, self.gateways)
-        # The default is a quarter of the host's cores, which these gateways share.
-        handshake_core_count = max(len(os.sched_getaffinity(0)) / 4 / self.size.gateway_count, 0.05)
         for gateway_id in range(self.size.gateway_count):
             host = get_gateway_host(gateway_id)
             gateway = self.fleet.add_gateway(
@@ -170,7 +166,6 @@ class FleetRig:
                 etcd_endpoints=etcd.urls,
                 archive=archive.urls[0],
                 max_sessions=self.size.slot_count,
-                handshake_core_count=handshake_core_count,
                 uplink_mbps=10 * self.size.slot_count,
                 **{
                     f"{name}_bind": f"{host}:{7400 + index}" for index, name in enumerate(("desktop", "client", "peer"))
@@ -257,7 +252,7 @@ class FleetRig:
                     "start-time-s": start_time,
                     "login-interval-s": interval_s,
                 }
-                command = [*END_COMMAND_PREFIX, "nsenter", f"--net=/run/netns/ends{group}", str(SESSION_PROGRAM)]
+                command = ["nsenter", f"--net=/run/netns/ends{group}", str(SESSION_PROGRAM)]
                 command += [f"--{name}={value}" for name, value in options.items()] + ["--desktop"] * (
                     role == "desktop"
                 )
