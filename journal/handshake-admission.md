@@ -56,3 +56,16 @@ The burst was 0.5 s at first. A refusal costs the end a new TCP connection and k
 cheaper. That needs a queue in the order of purpose, or a resuming session waits behind standbys.
 
 A dial that its end has already closed is dropped before the budget sees it. After a pause, the backlog is mostly those.
+
+## Dials that queued during a stall
+
+While the whole fleet is paused for 3 s, each end dials six gateways. When the gateways ran again, they did those handshakes
+before the ends had heard from the connections that were still open, and sessions moved to whichever answered first. Now a
+ClientHello that has waited 400 ms in its socket waits another second, by which time most ends have closed it.
+
+| 400 sessions on 8 gateways, 6 shared cores, alternately | Sessions that moved |
+| --- | --- |
+| Without the delay | 45, 32 |
+| With it | 0, 0 |
+
+It does not save a host that the dials overload: see [fleet-faults.md](fleet-faults.md). The simulator does not model it.
