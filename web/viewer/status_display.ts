@@ -90,7 +90,7 @@ export class StatusDisplay {
       ? [
           `Gateway ${statistics.gatewayId}: ${quality}`,
           `${Math.round(ages.length / seconds)} fps`,
-          `${mbps.toFixed(1)} Mbps`,
+          `${mbps.toFixed(mbps < 1 ? 2 : 1)} Mbps`,
           ...(delayMs === undefined ? [] : [`${Math.round(delayMs)} ms delay`]),
           `${Math.round(statistics.roundTripMs)} ms round trip`,
           `${Math.round(lostShare * 100)}% lost`,
