@@ -1,10 +1,13 @@
 """What the viewer shows while its connection starts, breaks and ends."""
 
+import contextlib
+import itertools
+import re
 import shutil
 import signal
 import time
 
-from color_desktop import BLUE, GREEN, RED
+from color_desktop import BLUE, GREEN, RED, ColorDesktop
 from fleet import create_certificate
 from lab import run_vuora, wait_until
 
@@ -138,3 +141,22 @@ def test_each_cause_of_a_missing_picture_is_named(session, browser, site, tmp_pa
 
     session.gateways[0].call_api("POST", "/v1/sessions/1/revoke")
     browser.wait_for_text("status", "The service withdrew access")
+
+
+def test_any_gateway_of_a_large_fleet_refers_the_viewer_to_its_session(fleet, browser, site):
+    gateways = fleet.start_gateways(6)
+    desktop_token, client_token = (row["token"] for row in gateways[0].call_api("POST", "/v1/tokens", session_id=1))
+
+    def count_redirects():
+        metrics = "".join(gateway.send_request("GET", "/metrics")[1] for gateway in gateways)
+        return sum(map(float, re.findall(r'^\w+{.*"redirect".*} (.+)', metrics, re.MULTILINE)))
+
+    with contextlib.closing(ColorDesktop(desktop_token, gateways)) as desktop:
+        counts = []
+        for gateway, color in zip(gateways, itertools.cycle([GREEN, BLUE])):
+            browser.driver.get("about:blank")
+            desktop.show_color(color)
+            browser.driver.get(site.format_link(token=client_token, gateway=f"ws://{gateway.settings['client_bind']}"))
+            browser.wait_for_color(color)
+            counts.append(count_redirects())
+    assert counts[-1] > counts[0]
