@@ -13,6 +13,7 @@ that builds, simulations and tests shared,** mostly at a lower priority, with ve
 | | Restart of all | 1.9 s; 6.3 dials |
 | | A zone dies, and 36 sessions have no slot | 0.79 s; `fleet_full` 2.0 s; picture 3.6 s after its return |
 | | Rolling restart | **22% from the mean count after 5 minutes;** no lost frame |
+| | A full fleet at rest | No dial in 60 s. **Its logins took 6.1 dials** |
 | 400, 8, 6 | Pause of 3 s, two runs | No move. **CPU time 1.3 and 1.8 times that at rest, from 5 s afterwards** |
 | 1,000, 10, 6 | Pause of 3 s, four runs | **No recovery:** 1,000 to 3,000 dials a second |
 | 6,000, 40, 32 | Login at 300 a second | Last picture after 0.13 s; 5.9 dials |
@@ -22,7 +23,7 @@ that builds, simulations and tests shared,** mostly at a lower priority, with ve
 | 0, 40 and 150, 6 | At rest | 7.0 ms of CPU time a second and 19 threads for each gateway, at both sizes |
 | 600, 150, 6 | Login | **Collapse** |
 
-1,000 gateways were not run, and neither a shortage of CPU time nor a full fleet at rest was measured.
+1,000 gateways were not run, and a shortage of CPU time was not measured.
 
 ## Where the time goes
 
