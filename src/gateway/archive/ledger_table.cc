@@ -32,7 +32,7 @@ class RowBuilder {
     add_cell({"smooth_seconds"}, totals.smooth_seconds);
     add_cell({"observed_seconds"}, add_saturating(totals.smooth_seconds, totals.unsmooth_seconds));
     add_cell({"bottleneck"}, get_bottleneck_name(totals.get_main_bottleneck()));
-    add_causes("moves", totals.move_counts);
+    add_causes("moves", totals.move_counts, "by_cause", std::optional(MoveCause::count));
     add_causes("dropped", totals.dropped);
     add_causes("discarded", totals.discarded);
     add_causes("lost_frames", totals.lost_frame_counts);
@@ -44,6 +44,7 @@ class RowBuilder {
     add_counter("upstream_channel", {}, totals.upstream_channels);
     add_cell({"frame_record"}, describe_records(totals, totals.incomplete_frame_record_count));
     if (!is_compact_) add_cell({"bottleneck_seconds", get_bottleneck_name(std::nullopt)}, totals.desktop_link_seconds);
+    if (!is_compact_) add_counter("moves", get_enum_name(MoveCause::count), totals.move_counts[MoveCause::count]);
     return cells_;
   }
 
@@ -81,13 +82,14 @@ class RowBuilder {
     add_cell({name, cause, "bytes"}, traffic.wire_bytes.count);
   }
 
+  /// The caller adds the column of `later_cause` last, so that released columns keep their indexes.
   template <typename Cause, typename Value>
   void add_causes(std::string_view name, const EnumArray<Cause, Value>& by_cause,
-                  std::string_view list_suffix = "by_cause") {
+                  std::string_view list_suffix = "by_cause", std::optional<Cause> later_cause = std::nullopt) {
     std::string list;
     for (const Cause cause : kEnumValues<Cause>) {
       if (!is_compact_) {
-        add_counter(name, get_enum_name(cause), by_cause[cause]);
+        if (cause != later_cause) add_counter(name, get_enum_name(cause), by_cause[cause]);
       } else if (by_cause[cause] != Value{}) {
         list +=
             fmt::format("{}{}={}", list.empty() ? "" : ",", get_enum_name(cause), get_compact_value(by_cause[cause]));
