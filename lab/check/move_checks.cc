@@ -15,7 +15,7 @@ constexpr double kAlikeDegradationFraction = 0.75;
 /// A gateway with over this multiple of the mean session count may give sessions to one under the mean.
 constexpr double kMaxSessionCountRatio = 1.1;
 /// Such moves are paced, so an earlier one is a false failover.
-constexpr Duration kMinExcessDuration = 20s;
+constexpr Duration kMinExcessDuration = 60s;
 /// A session that returns sooner to a gateway that it left by choice moves back and forth.
 constexpr Duration kMinReturnTime = 30s;
 
@@ -75,6 +75,19 @@ bool may_have_rejoined(const GroupRecords& group, Interval interval) {
          });
 }
 
+/// Returns whether a frame that was captured in `interval` was lost for a reason that no planned move gives.
+bool has_failover_losses(const SessionRecords& session, Interval interval) {
+  using enum LossReason;
+  return std::ranges::any_of(session.find_outcomes_since(interval.begin), [&](const OutcomeRow& outcome) {
+    if (outcome.is_shown ||
+        (outcome.reason != gateway_failed && outcome.reason != connection_lost && outcome.reason != no_gateway))
+      return false;
+    const CapturedRow* frame = session.find_frame(outcome.frame_index);
+    return frame != nullptr && frame->capture_time <= interval.end &&
+           frame->capture_time >= interval.begin - kFrameDeadline;
+  });
+}
+
 MoveEvidence find_move_cause(const RunRecords& run, const SessionRecords& session, const Attachment& source,
                              GatewayId target) {
   const Interval before{source.last_frame_time - promise::kMaxResumeTime, source.interval.end};
@@ -100,6 +113,7 @@ MoveEvidence find_move_cause(const RunRecords& run, const SessionRecords& sessio
   if (has_evidence(is_more_loaded, promise::kMaxResumeTime)) return MoveEvidence::load;
   const Duration excess_time = source.interval.end - kMinExcessDuration;
   if (excess_time > 0s && has_excess_sessions(run, source.gateway, excess_time) &&
+      !has_failover_losses(session, {source.last_frame_time, source.interval.end}) &&
       has_evidence(has_more_sessions, promise::kMaxResumeTime)) {
     return MoveEvidence::count;
   }

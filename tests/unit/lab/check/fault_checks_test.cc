@@ -272,6 +272,25 @@ TEST(MoveChecksTest, AcceptsRebalancingOnlyFromSaturatedGatewayAndNeverBack) {
   EXPECT_EQ(judge_moves(8, {2s, 4s}), "failover_cause");
 }
 
+TEST(MoveChecksTest, AcceptsMoveByCountOnlyAfterALastingExcessAndWithoutAFailover) {
+  const auto count_false_moves = [](Duration move_time, GatewayId other_gateway, bool is_failover) {
+    SyntheticRun run("cluster.gateway_count = 2" + SyntheticRun::format_group("a", 2), "0,1000,1\n", 64);
+    run.add_stream({.end = move_time});
+    if (is_failover) {
+      OutcomeRow& outcome = run.get_rows<OutcomeRow>().back();
+      outcome.is_shown = outcome.is_decoded = false;
+      outcome.reason = LossReason::connection_lost;
+    }
+    run.add_stream({.gateway = 1, .begin = move_time, .end = 64s});
+    run.add_stream({.session_id = 1, .gateway = other_gateway, .end = 64s});
+    return run.count_violations(Clause::failover_cause);
+  };
+  EXPECT_EQ(count_false_moves(62s, 0, false), 0);
+  EXPECT_EQ(count_false_moves(58s, 0, false), 1);
+  EXPECT_EQ(count_false_moves(62s, 1, false), 1);
+  EXPECT_EQ(count_false_moves(62s, 0, true), 1);
+}
+
 TEST(MoveChecksTest, FailsMoveBetweenGatewaysThatAreLoadedAlike) {
   for (const double target_mbps : {7.0, 7.5}) {
     SyntheticRun run("cluster = { gateway_count = 2, uplink_mbps = 10 }" + SyntheticRun::format_group("a", 2));

@@ -21,7 +21,7 @@ struct SyntheticStream {
   float pacing_mbps = 100;
 };
 
-/// The records of a 6 s run that a test composes row by row, with no product code, and then damages.
+/// The records of a run that a test composes row by row, with no product code, and then damages.
 class SyntheticRun {
  public:
   static constexpr Duration kFrameInterval = 20ms;
@@ -35,9 +35,11 @@ class SyntheticRun {
   }
 
   /// Every event of the scenario counts as applied on time.
-  explicit SyntheticRun(const std::string& scenario_text, const std::string& trace_rows = "0,1000,1\n") {
+  explicit SyntheticRun(const std::string& scenario_text, const std::string& trace_rows = "0,1000,1\n",
+                        int duration_s = 6) {
     write_text_file(get_path() / "t.csv", "timestamp_us,size_bytes,keyframe\n" + trace_rows);
-    write_text_file(get_path() / "s.toml", "duration_s = 6\nwarmup_s = 1\n" + scenario_text);
+    write_text_file(get_path() / "s.toml",
+                    "duration_s = " + std::to_string(duration_s) + "\nwarmup_s = 1\n" + scenario_text);
     const Scenario scenario = load_scenario(get_path() / "s.toml");
     for (std::uint32_t index = 0; index < scenario.events.size(); ++index) {
       add_row(EventRow{.time = scenario.events[index].time, .event_index = index});
