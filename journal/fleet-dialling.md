@@ -50,7 +50,18 @@ same time, and meet at the first that answers. With independent jitter each woul
 **The interval does not grow while no host accepts a dial.** Such a dial costs no gateway anything, and promise 5 counts from the
 fleet's return. It doubles only while dials reach a running fleet.
 
-**Fleets of up to four gateways are exempt.** Any one of them may be the only one to return, and four connections bound the cost anyway.
+**Fleets of up to four gateways have only the total budget.** Any one of them may be the only one to return. They were first exempt
+altogether, and on 12 VMs whose network lost 10%, 2,400 sessions on 4 gateways then dialled 2.5 times a second each, nearly all repetitions.
+
+**Probes slow down on a busy gateway.** The budget alone met every target with 20 sessions on each gateway, and collapsed with 750. After a
+zone loss, the survivors were 60 ms late, so all 4,000 connections of each probed every 50 ms, which kept them late. Sessions then took them for
+silent and searched. With 170 ms on such gateways, the same density recovers. A client still probes every 50 ms after a prompt echo, because three
+probes would make 2% loss look like a failure.
+
+| 750 sessions and 2 cores for each gateway | Budget alone, 9 gateways | With slower probes, 6 gateways |
+| --- | --- | --- |
+| Zone loss: dials | 26 in 10 s, and still rising when stopped | 8.9; all 500 without a slot are told in 5 s |
+| Restart: dials; last picture | 8.8; 4.5 s | 9.4; 3.4 s |
 
 **Balancing by count goes in steps of 5% of the mean.** Moves stop at 1.1 times the mean. If each of 27 sources stopped exactly there,
 13 restarted gateways would stay 21% under it. A step that starts above the threshold ends at 1.075 on average, which leaves 16%.
@@ -69,8 +80,15 @@ fleet's return. It doubles only while dials reach a running fleet.
 | An excess that must last without a gap | A reservation counts twice for a moment, which restarted the 80 s | It decays as fast as it grows |
 | Balancing after 40 s | It moved the sessions that one-minute scenarios pin to a gateway | 80 s, and steps twice as often |
 
+## The seeds
+
+The budget without the probe changes failed 23 of 10,000 ordinary and 123 of 20,000 difficult seeds, against 17 and 123 at 779f3ced. The seven new
+ordinary ones break `fair_share` or `pacing_rate`. Four fail with `vuora/3` alone, and with 12 other values of `seed` each, they fail 13 of 84 runs,
+against 12 at 779f3ced. The final design fails 3 of 500 unseen seeds of large fleets.
+
 ## Open
 
-With real processes on one saturated machine, an earlier build of this design still collapsed once a gateway stalled: ends in trouble
-probe every 50 ms, which cost about ten times their CPU time at rest. The growing interval and the probes' duty cycle answer that, but
-the simulator charges no end for a probe, so only a real run can show what they gain.
+- With real processes on one saturated machine, the budget alone collapsed after a stall of the fleet. The total budget and the slower probes
+  answer that, but the simulator charges no end for a probe, so only a real run can show what they gain.
+- At 750 sessions for each gateway, a restart costs 9.4 dials, where the target is 8. One end waits for a handshake, and the other dials on.
+- Sessions move between gateways that a congested network makes equally bad. No rule limits a session's moves.

@@ -7,6 +7,7 @@
 
 #include "core/session/endpoint/dial_policy.h"
 #include "core/session/endpoint/gateway_connection.h"
+#include "core/session/endpoint/probe_pacer.h"
 
 namespace vuora {
 
@@ -62,6 +63,7 @@ class ConnectionSet {
   /// Returns the minimum to the gateway that echoed last.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   [[nodiscard]] GatewayRanking& get_ranking() { return policy_.get_ranking(); }
+  [[nodiscard]] ProbePacer& get_probes() { return probes_; }
   [[nodiscard]] const DialPolicy& get_policy() const { return policy_; }
 
   /// Call before each round of dials.
@@ -74,6 +76,7 @@ class ConnectionSet {
     };
     policy_.set_situation({.purpose = purpose,
                            .queued_dial_count = static_cast<std::size_t>(std::count_if(begin(), end(), is_queued)),
+                           .has_connection = !is_empty(),
                            .has_answering_gateway = find_connection(&Connection::is_responsive) != nullptr,
                            .has_spare_gateway = find_connection(is_spare) != nullptr &&
                                                 find_connection(&Connection::reaches_peer) != nullptr},
@@ -175,8 +178,9 @@ class ConnectionSet {
   }
 
   /// Returns the interval of a walk in a search that has lasted `duration`. Most such ends just wait for their user.
-  [[nodiscard]] static Duration compute_walk_interval(Duration duration) {
-    return std::clamp<Duration>(duration / 8, 1s, 45s);
+  [[nodiscard]] Duration compute_walk_interval(Duration duration) const {
+    // The ends of a running session have met before, and may be apart only because the fleet is overloaded.
+    return std::clamp<Duration>(duration / 8, policy_.get_purpose() == DialPurpose::login ? 1s : 8s, 45s);
   }
 
   /// Repeats each slow dial in parallel, because TCP repeats a lost SYN only after 1 s, and again after 3 s. A stalled
@@ -198,6 +202,7 @@ class ConnectionSet {
         return is_pending && now - connection->get_parameters().dial_time >= interval;
       };
       if (!std::ranges::all_of(attempts, is_overdue) || get_ranking().is_backing_off(slow.target, now)) continue;
+      if (!policy_.acquire_repetition(now)) return;
       // The two oldest attempts stay, because a handshake on a slow path outlasts several intervals.
       if (attempts.size() == kMaxParallelDialCount) attempts[2]->set_finished();
       dial_connection(slow.target, slow.is_retry, now);
@@ -213,13 +218,14 @@ class ConnectionSet {
       if (connection.has_opened() || now - connection.get_parameters().dial_time < kRedialInterval) return;
       ++attempt_count;
     }
-    if (attempt_count < kMaxParallelDialCount && connections_.size() < kMaxConnectionCount)
+    if (attempt_count < kMaxParallelDialCount && connections_.size() < kMaxConnectionCount &&
+        policy_.acquire_repetition(now))
       dial_connection(target, true, now);
   }
 
-  /// Dials `target` despite its back-off and its other connections, unless the set is full.
+  /// Dials `target` despite its back-off and its other connections, unless the set is full or the budget spent.
   std::optional<ConnectionHandle> dial_replacement(const DialTarget& target, Timestamp now) {
-    if (connections_.size() >= kMaxConnectionCount) return std::nullopt;
+    if (connections_.size() >= kMaxConnectionCount || !policy_.acquire_repetition(now)) return std::nullopt;
     return dial_connection(target, false, now)->get_parameters().id;
   }
 
@@ -261,6 +267,8 @@ class ConnectionSet {
     record_failure(connection);
     if (error == ConnectionError::unreachable || error == ConnectionError::connection_closed) {
       policy_.record_reset(connection.get_parameters().target, now);
+      if (!connection.has_opened() && connection.get_parameters().purpose != DialPurpose::standby)
+        policy_.refund_dial();
     }
   }
 
@@ -274,6 +282,7 @@ class ConnectionSet {
   /// Records a handshake, Welcome or echo on `answered`, which shows the other gateways' connections that this end
   /// works.
   void record_answer(const Connection& answered, Timestamp now) {
+    policy_.record_answer(now);
     for (Connection& connection : *this) {
       if (!connection.get_parameters().target.is_same_gateway(answered.get_parameters().target)) {
         connection.get_echoes().record_other_echo(now);
@@ -349,22 +358,27 @@ class ConnectionSet {
   bool update_heartbeat_intervals(const Connection* primary, bool is_closing, Timestamp now) {
     const auto needs_probes = [now](const Connection& connection) { return connection.needs_probes(now); };
     const bool is_probing = is_closing || find_connection(needs_probes) != nullptr;
-    if (!is_probing) probe_start_time_ = now;
-    const Duration probe_duration = now - probe_start_time_;
-    const bool is_relaxed = !is_closing && !policy_.is_fleet_small() && probe_duration >= kFullProbingDuration &&
-                            probe_duration % kProbingPeriod >= kProbingPeriod / 4;
-    const Duration probe_interval = is_relaxed ? kRelaxedProbeInterval : kProbeHeartbeatInterval;
+    const bool is_fleet_at_risk =
+        !policy_.is_fleet_small() || probes_.has_busy_gateway() || policy_.is_budget_spent(now);
+    const bool is_relaxed = probes_.poll_relaxation(is_probing, now) && is_fleet_at_risk && !is_closing;
+    const Duration paced_interval = is_relaxed ? ProbePacer::kMaxInterval : probes_.get_base_interval();
     const bool has_working_primary = primary != nullptr && primary->reaches_peer();
     const bool is_probing_all = is_probing && (is_closing || !has_working_primary || needs_probes(*primary));
     const bool has_overdue_echo = is_probing && find_connection(&Connection::is_overdue) != nullptr;
     for (Connection& connection : *this) {
       Duration interval = get_primary_heartbeat_interval(connection.get_echoes().get_round_trip(),
                                                          connection.get_echoes().get_assigned_interval());
-      if (has_overdue_echo) interval = kReferenceHeartbeatInterval;
+      if (has_overdue_echo) interval = std::max(kReferenceHeartbeatInterval, paced_interval);
       if (has_working_primary && &connection != primary) interval = kStandbyHeartbeatInterval;
       const bool is_probed = is_probing_all || connection.is_overdue() || !connection.get_echoes().has_echoed();
+      // Only repeated probes distinguish lost datagrams from a failure. A gateway that answers late needs none.
+      const EchoMonitor& echoes = connection.get_echoes();
+      const bool may_lose_probes = Connection::kRole == Role::client && !is_relaxed &&
+                                   (!echoes.has_echoed() || (echoes.is_overdue() && !echoes.is_last_echo_late()));
+      const Duration probe_interval = may_lose_probes || is_closing ? kProbeHeartbeatInterval : paced_interval;
       connection.set_heartbeat_interval(is_probed ? probe_interval : interval);
-      connection.set_probe_interval(probe_interval);
+      connection.set_probing(probe_interval, is_probed && !is_relaxed);
+      connection.get_echoes().set_outage_grace(is_fleet_at_risk);
     }
     return is_probing && !is_relaxed;
   }
@@ -379,12 +393,6 @@ class ConnectionSet {
   static constexpr std::size_t kMaxUnviableConnectionCount = 2;
   // While a standby's echo is overdue, the primary's echoes at this interval show that the endpoint's own link works.
   static constexpr Duration kReferenceHeartbeatInterval = 125ms;
-  // Trouble that outlasts promise 5's 3 s may be a lack of CPU time, which probes worsen. They then have their full
-  // rate only for the first quarter of each period, which suffices for the test of a stream.
-  static constexpr Duration kFullProbingDuration = 4s;
-  static constexpr Duration kProbingPeriod = 4s;
-  // Under the gap in other gateways' echoes that EchoMonitor takes for an outage of the endpoint.
-  static constexpr Duration kRelaxedProbeInterval = 180ms;
   // Keeps a connection through a brief disagreement between the two ends.
   static constexpr Duration kReleaseDelay = 1s;
   // Limits the handshakes that a session costs a full fleet.
@@ -485,7 +493,7 @@ class ConnectionSet {
   UnslewedClock local_clock_;
   DialPolicy policy_;
   std::function<void(const DialRecord&)> record_dial_;
-  Timestamp probe_start_time_;
+  ProbePacer probes_;
   DialTarget walk_target_;
   Timestamp walk_time_ = Timestamp::min();
   std::vector<std::unique_ptr<Connection>> connections_;

@@ -46,6 +46,7 @@ bool DesktopSearch::handle_desktop_state(const DesktopState& state, Epoch client
     address_request_time_ = Timestamp::min();
   }
   desktop_ = state;
+  connections_.get_probes().set_base_interval(state.probe_interval.value_or(kProbeHeartbeatInterval));
   return true;
 }
 

@@ -166,7 +166,9 @@ Timestamp DesktopSideConnection::get_probe_time() const {
     return last_probe_time_ + get_probe_interval();
   const Duration requested_interval = health_.probe_interval.to_duration();
   return std::min(
-      is_tested() ? last_probe_time_ + std::min(health_.get_test_interval(), kMaxTestProbeInterval) : kNever,
+      is_tested() ? last_probe_time_ +
+                        std::min(health_.get_test_interval(), std::max(kMaxTestProbeInterval, get_probe_interval()))
+                  : kNever,
       requested_interval > 0ns ? last_probe_time_ + std::max(requested_interval, kMinStreamTestInterval) : kNever);
 }
 

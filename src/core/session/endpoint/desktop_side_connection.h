@@ -118,7 +118,7 @@ class DesktopSideConnection final : public GatewayConnection {
   [[nodiscard]] DesktopHeartbeat create_heartbeat(Duration max_echo_delay, Timestamp now);
   [[nodiscard]] bool has_lossy_ingest() const { return is_degraded() && health_.has_stalling_streams; }
   /// A degraded gateway needs no test, whose probes would only add to the backlog of a lossy stream.
-  [[nodiscard]] bool is_tested() const { return get_heartbeat_interval() == kProbeHeartbeatInterval && !is_degraded(); }
+  [[nodiscard]] bool is_tested() const { return is_probed() && !is_degraded(); }
   [[nodiscard]] Timestamp get_probe_time() const;
   void flush_static_ticks();
 

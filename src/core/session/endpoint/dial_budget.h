@@ -11,20 +11,26 @@ namespace vuora {
 class DialBudget {
  public:
   /// `needed`: the session lacks a primary, a destination or a standby. `optional`: it looks for a better standby.
-  enum class Kind : std::uint8_t { needed, optional };
+  /// `total`: any dial of a session in trouble, also a repeated one.
+  enum class Kind : std::uint8_t { needed, optional, total };
 
   /// The jitter follows from `session_id`, so two ends that lose the fleet together dial each gateway together.
   explicit DialBudget(SessionId session_id)
       : needed_{kMinNeededInterval + Duration{mix_bits(~session_id) % kNeededIntervalSpread.count()}} {}
 
   [[nodiscard]] bool permits_dial(Kind kind, Timestamp now) const {
-    return now >= (kind == Kind::needed ? needed_ : optional_).ready_time;
+    return now >= (this->*get_bucket(kind)).ready_time;
   }
 
   void charge_dial(Kind kind, Timestamp now) {
-    Bucket& bucket = kind == Kind::needed ? needed_ : optional_;
-    bucket.ready_time = std::max(bucket.ready_time, now - ((kBurstCount - 1) * bucket.interval)) + bucket.interval;
+    Bucket& bucket = this->*get_bucket(kind);
+    bucket.ready_time =
+        std::max(bucket.ready_time, now - ((bucket.burst_count - 1) * bucket.interval)) + bucket.interval;
   }
+  void refund_total_dial() {
+    if (total_.ready_time != Timestamp::min()) total_.ready_time -= total_.interval;
+  }
+  void refill_total() { total_.ready_time = Timestamp::min(); }
 
   /// Call after a needed dial that may have cost a gateway a handshake. A long search doubles its interval.
   void back_off(Timestamp now) {
@@ -52,13 +58,22 @@ class DialBudget {
   static constexpr Duration kNeededIntervalSpread = 350ms;
   /// With the client's dial that follows, a session costs a fleet at rest at most one dial a minute.
   static constexpr Duration kOptionalInterval = 2min;
+  static constexpr int kTotalBurstCount = 16;
+  static constexpr Duration kTotalInterval = 8s;
 
   struct Bucket {
     Duration interval{};
+    int burst_count = kBurstCount;
     Timestamp ready_time = Timestamp::min();
   };
 
+  [[nodiscard]] static Bucket DialBudget::* get_bucket(Kind kind) {
+    if (kind == Kind::total) return &DialBudget::total_;
+    return kind == Kind::needed ? &DialBudget::needed_ : &DialBudget::optional_;
+  }
+
   Bucket needed_;
+  Bucket total_{kTotalInterval, kTotalBurstCount};
   Bucket optional_{kOptionalInterval};
   int costly_dial_count_ = 0;
 };

@@ -9,12 +9,27 @@ constexpr Duration kResetWindow = 2s;
 constexpr Duration kMeetingTimeout = 250ms;
 // If this many gateways have received a dial and not answered, the whole fleet is stalled.
 constexpr std::size_t kStalledFleetDialCount = 5;
+// A congested network delays the answers of all gateways for less time.
+constexpr Duration kOutageTimeout = 3s;
+// A dial after a silence of this length is free, because it may belong to an outage.
+constexpr Duration kFreeDialSilence = 1s;
+// A session whose primary has worked for this long has its whole total budget again.
+constexpr Duration kRefillDelay = 3s;
 constexpr Duration kMinRetryDelay = 10ms;
 
 }  // namespace
 
 void DialPolicy::set_situation(const DialSituation& situation, Timestamp now) {
+  if (situation_.purpose != DialPurpose::standby && situation.purpose == DialPurpose::standby) {
+    // The session no longer needs the dials that busy gateways have invited.
+    for (GatewayRanking::Entry& entry : ranking_.get_entries()) {
+      if (const auto time = std::exchange(entry.invited_time, std::nullopt))
+        entry.retry_time = entry.relaxed_retry_time = *time;
+    }
+  }
   situation_ = situation;
+  if (situation.purpose != DialPurpose::standby) trouble_time_ = now;
+  if (now - trouble_time_ >= kRefillDelay) budget_.refill_total();
   if (situation.purpose == DialPurpose::standby && situation.has_spare_gateway) budget_.end_backoff();
   if (situation.queued_dial_count >= kStalledFleetDialCount) budget_.defer_past(now);
   if (!std::exchange(has_new_reset_, false) || is_fleet_restarting_ || situation.has_answering_gateway ||
@@ -32,6 +47,7 @@ void DialPolicy::set_situation(const DialSituation& situation, Timestamp now) {
 
 bool DialPolicy::permits_dial(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const {
   if (entry.invited_time) return now >= *entry.invited_time;
+  if (counts_towards_total(entry, payer, now) && is_budget_spent(now)) return false;
   if (is_fleet_small()) return now >= entry.retry_time;
   if (now < (situation_.has_spare_gateway ? entry.relaxed_retry_time : entry.retry_time)) return false;
   // Both ends go round the ranking, at the same pace, until a gateway answers.
@@ -45,6 +61,7 @@ bool DialPolicy::permits_dial(const GatewayRanking::Entry& entry, Payer payer, T
 }
 
 void DialPolicy::record_dial(GatewayRanking::Entry& entry, Payer payer, Timestamp now) {
+  if (counts_towards_total(entry, payer, now)) charge_total(now);
   entry.dial_time = now;
   if (is_fleet_restarting_) entry.reset_time = now + 1ns;
   entry.referral_time = Timestamp::min();
@@ -57,6 +74,21 @@ void DialPolicy::record_dial(GatewayRanking::Entry& entry, Payer payer, Timestam
     // Dials that no host accepts cost the fleet nothing, and must find the end of an outage at once.
     if (situation_.has_answering_gateway || situation_.queued_dial_count > 0) budget_.back_off(now);
   }
+}
+
+bool DialPolicy::acquire_repetition(Timestamp now) {
+  if (!is_dial_costly(now)) return true;
+  if (is_budget_spent(now)) return false;
+  charge_total(now);
+  return true;
+}
+
+void DialPolicy::charge_total(Timestamp now) {
+  if (answer_time_ > now - kFreeDialSilence) budget_.charge_dial(DialBudget::Kind::total, now);
+}
+
+bool DialPolicy::is_dial_costly(Timestamp now) const {
+  return situation_.purpose != DialPurpose::standby && situation_.has_connection && answer_time_ > now - kOutageTimeout;
 }
 
 void DialPolicy::record_reset(const DialTarget& target, Timestamp now) {

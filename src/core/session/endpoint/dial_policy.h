@@ -9,6 +9,7 @@ namespace vuora {
 struct DialSituation {
   DialPurpose purpose = DialPurpose::login;
   std::size_t queued_dial_count = 0;  // See EndpointIo::is_dial_queued.
+  bool has_connection = false;        // In any phase.
   bool has_answering_gateway = false;
   /// The end is in contact with the other one, and a gateway other than the primary answers.
   bool has_spare_gateway = false;
@@ -24,7 +25,7 @@ class DialPolicy {
       : ranking_(config, role), budget_(config.token.claims.session_id) {}
 
   [[nodiscard]] GatewayRanking& get_ranking() { return ranking_; }
-  /// An end needs neither a budget nor referrals in a small fleet.
+  /// In a small fleet, an end needs no referrals, and only the total budget.
   [[nodiscard]] bool is_fleet_small() const { return ranking_.get_known_count() <= kMaxSmallFleetSize; }
   /// Returns whether several hosts have reset their connections, and no gateway has answered since.
   [[nodiscard]] bool is_fleet_restarting() const { return is_fleet_restarting_; }
@@ -37,17 +38,35 @@ class DialPolicy {
   [[nodiscard]] bool permits_dial(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const;
   /// An optional dial of a gateway whose last one failed is free, because the back-off bounds those.
   void record_dial(GatewayRanking::Entry& entry, Payer payer, Timestamp now);
+  /// Returns whether the end may repeat a dial or replace a stream, and if so charges for it.
+  [[nodiscard]] bool acquire_repetition(Timestamp now);
+  [[nodiscard]] bool is_budget_spent(Timestamp now) const {
+    return !budget_.permits_dial(DialBudget::Kind::total, now);
+  }
+  /// A host has refused a dial, which has cost no gateway anything.
+  void refund_dial() { budget_.refund_total_dial(); }
+  void record_answer(Timestamp now) { answer_time_ = now; }
   /// The host of `target` has reset or refused a connection.
   void record_reset(const DialTarget& target, Timestamp now);
   void record_busy_gateway(const DialTarget& target, Duration retry_delay, Timestamp now);
   void record_handshake(Timestamp now);
 
  private:
+  void charge_total(Timestamp now);
+  /// Returns whether the total budget applies. In an outage it does not: dials then reach no gateway, and must find its
+  /// end.
+  [[nodiscard]] bool is_dial_costly(Timestamp now) const;
+  [[nodiscard]] bool counts_towards_total(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const {
+    return is_dial_costly(now) && !entry.invited_time && (payer != Payer::prepaid || entry.failure_count > 0);
+  }
+
   GatewayRanking ranking_;
   DialBudget budget_;
   DialSituation situation_;
   bool is_fleet_restarting_ = false;
   Timestamp restart_time_;
+  Timestamp answer_time_ = Timestamp::min();
+  Timestamp trouble_time_;  // When the session last lacked a working primary.
   bool has_new_reset_ = false;
 };
 

@@ -12,6 +12,9 @@ constexpr Duration kOverdueTimeout = 60ms;
 constexpr Duration kSilenceTimeout = 520ms;
 // After an outage of the endpoint's own link, a gateway has this long to echo before it counts as failed.
 constexpr Duration kMinOtherEchoDuration = 280ms;
+// The same after an outage that has exceeded promise 5's limit anyway.
+constexpr Duration kLongOutageDuration = 2s;
+constexpr Duration kOutageGraceDuration = 1s;
 // A gap between the answers of other gateways that exceeds a round trip by this much is an outage of the endpoint.
 constexpr Duration kMaxOtherEchoGap = 200ms;
 // Each direction of a stream leaves TCP's back-off at its own time, so an echo this late does not end a silence.
@@ -48,6 +51,7 @@ bool EchoMonitor::record_echo(Timestamp echoed_time, Timestamp now) {
   for (const Heartbeat& heartbeat : unanswered_heartbeats_) due_time_ = std::min(due_time_, heartbeat.due_time);
   const Duration delay = now - echoed_time - round_trip_;
   unanswered_time_ = is_silent() && delay >= kStaleEchoDelay ? std::min(unanswered_time_, delay) : Duration{};
+  is_last_echo_late_ = delay >= kOverdueTimeout / 2;
   other_echo_time_.reset();
   other_echo_duration_ = {};
   return true;
@@ -87,7 +91,9 @@ bool EchoMonitor::is_overdue() const { return unanswered_time_ >= kOverdueTimeou
 bool EchoMonitor::is_silent() const { return unanswered_time_ >= kSilenceTimeout; }
 
 bool EchoMonitor::has_failed() const {
-  return has_echoed() && is_silent() && other_echo_duration_ >= kMinOtherEchoDuration;
+  const bool has_grace = has_outage_grace_ && unanswered_time_ - other_echo_duration_ >= kLongOutageDuration;
+  return has_echoed() && is_silent() &&
+         other_echo_duration_ >= (has_grace ? kOutageGraceDuration : kMinOtherEchoDuration);
 }
 
 EchoMonitor::StallSummary EchoMonitor::summarize_stalls(Duration window, Timestamp now) const {

@@ -27,6 +27,9 @@ class EchoMonitor {
   /// Records an answer from another gateway, which shows that the endpoint's own link and process work.
   void record_other_echo(Timestamp now);
   void advance_time(Timestamp now);
+  /// After a long silence of all gateways, gives this one longer to follow the others. A stalled fleet resumes
+  /// unevenly.
+  void set_outage_grace(bool has_grace) { has_outage_grace_ = has_grace; }
   /// See ClientEcho::heartbeat_interval.
   void set_assigned_interval(Duration interval) { assigned_interval_ = interval; }
   [[nodiscard]] Duration get_assigned_interval() const { return assigned_interval_; }
@@ -40,6 +43,8 @@ class EchoMonitor {
   [[nodiscard]] Timestamp get_overdue_time() const;
   [[nodiscard]] bool is_overdue() const;
   [[nodiscard]] bool is_silent() const;
+  /// Meaningful only for heartbeats that the gateway echoes at once.
+  [[nodiscard]] bool is_last_echo_late() const { return is_last_echo_late_; }
   /// Returns whether the gateway is silent although another gateway has kept echoing.
   [[nodiscard]] bool has_failed() const;
   /// Summarizes the periods within the last `window` in which echoes were missing or far behind.
@@ -64,6 +69,8 @@ class EchoMonitor {
   Duration unanswered_time_{};
   Duration round_trip_{};
   Duration assigned_interval_{};
+  bool is_last_echo_late_ = false;
+  bool has_outage_grace_ = false;
   // The latest uninterrupted run of answers from other gateways while this gateway's echo was due.
   std::optional<Timestamp> other_echo_time_;
   Duration other_echo_duration_{};

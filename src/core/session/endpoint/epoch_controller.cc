@@ -400,13 +400,18 @@ void EpochController::end_epoch(MoveCause cause, Timestamp now) {
 void EpochController::announce_state(bool is_fleet_full) {
   DesktopState state{instance_id_, std::max(epoch_, highest_client_epoch_), state_.version,
                      observer_.get_input_stream_id(), is_fleet_full};
+  std::uint32_t max_session_count = 0;
   for (const DesktopSideConnection& connection : connections_) {
+    max_session_count = std::max(max_session_count, connection.get_gateway_health().session_count);
     if (&connection == primary_ || connection.is_candidate()) {
       state.candidates.push_back(connection.get_gateway_id());
     } else if (connection.is_responsive() && !connection.is_rejected()) {
       state.contacts.push_back(connection.get_gateway_id());
     }
   }
+  ProbePacer& probes = connections_.get_probes();
+  if (max_session_count > 0) probes.set_base_interval(ProbePacer::compute_interval(max_session_count));
+  if (probes.has_busy_gateway()) state.probe_interval = probes.get_base_interval();
   if (state != state_) {
     state_ = std::move(state);
     ++state_.version;

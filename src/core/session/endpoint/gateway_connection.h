@@ -62,7 +62,11 @@ class GatewayConnection {
 
   [[nodiscard]] bool is_overdue() const { return is_established() && echoes_.has_echoed() && echoes_.is_overdue(); }
   void set_heartbeat_interval(Duration interval) { heartbeat_interval_ = interval; }
-  void set_probe_interval(Duration interval) { probe_interval_ = interval; }
+  /// `is_probed` is false for a connection that the end leaves at rest.
+  void set_probing(Duration interval, bool is_probed) {
+    probe_interval_ = interval;
+    is_probed_ = is_probed;
+  }
 
   /// The session releases a connection that it has not marked for a while.
   void mark_needed(Timestamp now) {
@@ -127,6 +131,7 @@ class GatewayConnection {
     if (has_stream_) parameters_.io.send_stream_message(parameters_.id, encoder_.encode_message(message), payload);
   }
 
+  [[nodiscard]] bool is_probed() const { return is_probed_; }
   [[nodiscard]] Duration get_probe_interval() const { return probe_interval_; }
   [[nodiscard]] Duration get_heartbeat_interval() const { return heartbeat_interval_; }
   /// The echo of the heartbeat sent at `send_time` does not measure the clock offset.
@@ -150,6 +155,7 @@ class GatewayConnection {
   std::optional<CloseReason> received_close_reason_;
   bool is_retired_ = false;
   bool is_rejected_ = false;
+  bool is_probed_ = true;
   bool is_overdue_polled_ = false;
   HandoverQueue::Cursor handover_cursor_;
   ConnectionId connection_id_ = 0;

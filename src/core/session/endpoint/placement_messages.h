@@ -16,8 +16,9 @@ struct DesktopState {
   std::uint64_t version = 0;
   InputStreamId input_stream_id = 0;
   bool is_fleet_full = false;
-  std::vector<GatewayId> candidates;  // The gateways that the client should be connected to.
-  std::vector<GatewayId> contacts;    // Likewise, but they have no slot, and only pass the two ends' messages.
+  std::vector<GatewayId> candidates;       // The gateways that the client should be connected to.
+  std::vector<GatewayId> contacts;         // Likewise, but they have no slot, and only pass the two ends' messages.
+  std::optional<Duration> probe_interval;  // Set while ProbePacer has a busy gateway.
 
   bool operator==(const DesktopState&) const = default;
 };

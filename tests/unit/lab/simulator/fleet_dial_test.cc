@@ -88,6 +88,18 @@ TEST(FleetDialTest, PauseOfTheFleetCostsABoundedNumberOfDials) {
   EXPECT_LE(count_max_dials(run, 3s), 20);
 }
 
+TEST(FleetDialTest, LastingLossAtEveryGatewayOfASmallFleetCostsFewDials) {
+  const SimulatedRun run(R"(
+    duration_s = 40
+    cluster.gateway_count = 3
+    groups = [{ name = "a", session_count = 4, trace = "traces/idle.csv" }]
+    events = [{ at_s = 2, action = "set_ingest", zone = 0, loss_percent = 30 }])");
+
+  // The total budget permits each end 21. The rest are replaced standbys, and dials while no gateway has answered for 3
+  // s.
+  EXPECT_LE(count_max_dials(run, 2s), 60);
+}
+
 TEST(FleetDialTest, FullFleetAtRestIsNotDialled) {
   const SimulatedRun run(create_zoned_scenario(20, 3, ""));
 

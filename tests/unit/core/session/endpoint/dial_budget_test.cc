@@ -22,6 +22,7 @@ TEST(DialBudgetTest, BoundsEachKindOfDial) {
   EXPECT_NEAR(count_permitted_dials(DialBudget::Kind::needed, false), 94, 12);
   EXPECT_NEAR(count_permitted_dials(DialBudget::Kind::needed, true), 21, 3);
   EXPECT_EQ(count_permitted_dials(DialBudget::Kind::optional, false), 6);
+  EXPECT_EQ(count_permitted_dials(DialBudget::Kind::total, false), 30);
 }
 
 }  // namespace

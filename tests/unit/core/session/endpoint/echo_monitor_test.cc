@@ -43,6 +43,16 @@ TEST_F(EchoMonitorTest, BlamesNoGatewayForOwnOutage) {
   EXPECT_FALSE(monitor_.has_failed());
 }
 
+TEST_F(EchoMonitorTest, GivesAGatewayASecondToFollowTheOthersAfterAStallOfTheFleet) {
+  monitor_.set_outage_grace(true);
+  monitor_.record_heartbeat(0s, now_);
+  run_for(3s, false);
+  run_for(950ms);
+  EXPECT_FALSE(monitor_.has_failed());
+  run_for(100ms);
+  EXPECT_TRUE(monitor_.has_failed());
+}
+
 TEST_F(EchoMonitorTest, RecordsStallsButNotOwnPauses) {
   for (const Duration duration : {200ms, 300ms}) {
     monitor_.record_heartbeat({}, now_);
