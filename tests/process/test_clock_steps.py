@@ -104,7 +104,7 @@ def test_gateway_with_a_slow_clock_ends_an_offline_token_that_only_its_peer_has_
     token = issue_offline_token()
     peer.call_api("POST", "/v1/tokens/renew", token=token)
     host.gateway.call_api("POST", "/v1/sessions/7/end")
-    wait_until(lambda: host.get_refusal(token) == "session_ended")
+    wait_until(lambda: host.get_refusal(token) == "session_ended", timeout_s=5)
     assert host.get_refusal(issue_offline_token()) == ""
 
 

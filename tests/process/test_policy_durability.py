@@ -351,11 +351,16 @@ def test_isolated_gateway_keeps_its_sessions_and_admits_no_others(postgres, flee
         new.wait_for_frames()
 
 
-def test_gateway_that_resumes_from_a_pause_signs_no_token_without_the_changes_that_it_missed(postgres, fleet):
+# It fails only if a call to the peer has failed before the peer's start, which depends on the order of the starts.
+SKIPS_RECENTLY_FAILED_PEER = pytest.mark.xfail(strict=False, reason="an end skips a peer that failed in the last 2 s")
+
+
+@pytest.mark.parametrize("uptime_s", [2, pytest.param(0, marks=SKIPS_RECENTLY_FAILED_PEER)])
+def test_gateway_that_resumes_from_a_pause_signs_no_token_without_the_changes_that_it_missed(postgres, fleet, uptime_s):
     origin, _, paused = fleet.start_gateways(3, archive=postgres.urls[0])
     headers = {"Authorization": "Bearer " + (paused.data_directory / "admin.token").read_text().strip()}
     connection = http.client.HTTPConnection(paused.settings["admin_bind"], timeout=60)
-    time.sleep(2)  # An end does not wait for a peer whose call failed in the last 2 s, as before that peer's start.
+    time.sleep(uptime_s)
     with pause_gateways([paused]):
         origin.call_api("POST", "/v1/sessions/7/end")
         connection.request("POST", "/v1/tokens", '{"session_id": 7}', headers)
