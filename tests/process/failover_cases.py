@@ -20,16 +20,24 @@ GRAY_FAILURES = {
 }
 
 
-def simulate_text(directory, text, tolerated_clause=None):
-    """Simulates a scenario, and returns the summary. `tolerated_clause` must be broken, and no other clause."""
+def simulate_unjudged(directory, text, check=False):
+    """Simulates a scenario, and returns the summary. With `check`, the command must succeed."""
     (directory / "data").symlink_to(PROJECT_ROOT / "data")
     path = directory / "scenarios/scenario.toml"
     path.parent.mkdir()
     path.write_text(text)
-    result = run_vuora("simulate", path, "--output", directory / "output", check=tolerated_clause is None)
-    summary = json.loads((directory / "output/summary.json").read_text())
-    broken_clauses = {row["clause"] for row in summary["clauses"] if row["violations"]}
-    assert broken_clauses == {tolerated_clause} - {None}, result.stdout
+    run_vuora("simulate", path, "--output", directory / "output", check=check)
+    return json.loads((directory / "output/summary.json").read_text())
+
+
+def list_broken_clauses(summary):
+    return [row["clause"] for row in summary["clauses"] if row["violations"]]
+
+
+def simulate_text(directory, text, tolerated_clause=None):
+    """Simulates a scenario, and returns the summary. `tolerated_clause` must be broken, and no other clause."""
+    summary = simulate_unjudged(directory, text, check=tolerated_clause is None)
+    assert set(list_broken_clauses(summary)) == {tolerated_clause} - {None}, summary["clauses"]
     return summary
 
 

@@ -69,6 +69,18 @@ def test_audit_lines_follow_a_session_from_its_tokens_to_its_revocation(fleet, o
     assert not any(secret in gateway.log_file.read_text() for secret in secrets for gateway in gateways)
 
 
+def test_sessions_start_in_the_zone_that_their_tokens_name(fleet, etcd, open_session):
+    gateways = [fleet.add_gateway(zone=zone, etcd_endpoints=etcd.urls) for zone in ("east", "west", "north")]
+    fleet.start_together(gateways)
+    wait_until(lambda: all(len(gateway.get_member_ids()) == len(gateways) for gateway in gateways))
+    for session_id in range(5):
+        tokens = gateways[0].run_command("token", "--session", session_id, "--zone", "west")
+        tokens = [gateways[0].call_api("POST", "/v1/tokens/renew", token=token["token"]) for token in tokens]
+        session = open_session(gateways[:1], tokens=tokens)
+        session.wait_for_frames()
+        assert session.desktop.gateway_id == gateways[1].gateway_id
+
+
 def test_token_limits_the_rate_of_an_encoder_that_ignores_targets(fleet, open_session):
     (gateway,) = fleet.start_gateways(1)
     for value in ("0", "nan", "1e9"):

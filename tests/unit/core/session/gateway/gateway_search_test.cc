@@ -104,13 +104,14 @@ TEST(GatewaySearchTest, SearchingClientReturnsToTheTopRankedGateways) {
   const std::vector<GatewayId> ranked_ids = list_ranked_ids(kGatewayCount);
   client.refusing_gateway_ids.insert(ranked_ids.begin(), ranked_ids.begin() + 4);
   fleet.run_for(10s);
-  ASSERT_GE(client.get_connection_count(), 1);
+  ASSERT_GE(client.get_connection_count(), 4);
 
   client.refusing_gateway_ids.clear();
   fleet.start_desktop();
   fleet.run_for(2s);
 
   EXPECT_EQ(client.last_event.state, SessionState::active);
+  EXPECT_EQ(std::count(ranked_ids.begin(), ranked_ids.begin() + 4, client.last_event.gateway_id), 1);
 }
 
 TEST(GatewaySearchTest, ClientDialsACandidateThatItsMembershipLacks) {
@@ -122,6 +123,7 @@ TEST(GatewaySearchTest, ClientDialsACandidateThatItsMembershipLacks) {
   }
   const FleetClient& client = fleet.start_client();
   fleet.run_for(10s);
+  for (const GatewayId gateway_id : std::span(ranked_ids).subspan(16)) ASSERT_FALSE(client.has_connection(gateway_id));
 
   fleet.start_desktop();
   fleet.run_for(2s);
@@ -189,6 +191,10 @@ TEST(GatewaySearchTest, WaitingDesktopReturnsToReleasedGatewaysWhenItsOwnDrain) 
   ASSERT_GE(desktop.dial_count, kGatewayCount);
 
   const std::vector<GatewayId> ranked_ids = list_ranked_ids(kGatewayCount);
+  while (desktop.has_connection(ranked_ids[5]) || desktop.has_connection(ranked_ids[6])) {
+    ASSERT_LT(desktop.dial_count, 20);
+    fleet.run_for(10ms);
+  }
   for (const GatewayId gateway_id : std::span(ranked_ids).first(5)) {
     fleet.get_gateway(gateway_id).get_core().start_drain();
   }

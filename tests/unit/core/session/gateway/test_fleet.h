@@ -2,6 +2,7 @@
 
 // Several TestGateways and the successive instances of one session's ends, with their faults.
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -21,6 +22,10 @@ class FleetEnd : public EndpointIo {
   void kill_process();
   [[nodiscard]] bool is_killed() const { return is_killed_; }
   [[nodiscard]] std::size_t get_connection_count() const { return dials_.size(); }
+  [[nodiscard]] bool has_connection(GatewayId gateway_id) const {
+    return std::ranges::any_of(dials_,
+                               [gateway_id](const auto& entry) { return entry.second.gateway_id == gateway_id; });
+  }
   /// Stops its current streams to `gateway_id` for `duration`. New ones pass.
   void stall_streams(GatewayId gateway_id, Duration duration);
   /// Resets them at this end only, as a NAT does that has forgotten them.
