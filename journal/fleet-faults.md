@@ -2,7 +2,7 @@
 
 `benchmarks/fleet_faults/fleet_faults.py` runs real gateways, three etcd members, PostgreSQL, and the library's sessions, many to a
 thread. The kernel counts the dials, so refused and failed ones count too. **Every figure here is one run on a 32-core Xeon VM
-that builds, simulations and tests shared,** mostly at a lower priority, with versions of the dial budget up to its first complete one.
+that builds, simulations and tests shared,** mostly at a lower priority, with early versions of the dial budget unless a row says otherwise.
 
 ## Results
 
@@ -16,6 +16,7 @@ that builds, simulations and tests shared,** mostly at a lower priority, with ve
 | | A full fleet at rest | No dial in 60 s. **Its logins took 6.1 dials** |
 | 400, 8, 6 | Pause of 3 s, two runs | No move. **CPU time 1.3 and 1.8 times that at rest, from 5 s afterwards** |
 | 1,000, 10, 6 | Pause of 3 s, four runs | **No recovery:** 1,000 to 3,000 dials a second |
+| | The same with the total dial budget and the primary's grace, two runs | 6 and 3 moves. **Dials rise again 2 to 4 s after the pause, to 1,000 to 2,800 a second, and CPU time is over 2.7 times that at rest** |
 | 6,000, 40, 32 | Login at 300 a second | Last picture after 0.13 s; 5.9 dials |
 | | 8 silent deaths | Half resume in 0.77 s and 90% in 1.2 s. **6% take over 2 s, and some had not resumed after 10 s** |
 | | Restart, zone and pause, after that | **No recovery** |
