@@ -1,5 +1,9 @@
 #include "gateway/worker.h"
 
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 #include "platform/io/random.h"
@@ -25,6 +29,16 @@ constexpr Duration kMaxEventCharge = 32 * kChargePerEvent;
 /// Closing a socket with unread input resets the connection, which could destroy its last messages.
 constexpr Duration kLingerTimeout = 500ms;
 constexpr std::size_t kMaxCachedBufferSize = 64'000'000;
+
+void log_lost_segmentation(const SocketAddress& address) {
+  static std::once_flag flag;
+  std::call_once(flag, [&] {
+    spdlog::warn(
+        "segmented UDP sends to {} are lost while single datagrams arrive; each such path is now sent single "
+        "datagrams, which takes more CPU time; try `ethtool -K DEVICE tx-udp-segmentation off`",
+        format_address(address));
+  });
+}
 
 }  // namespace
 
@@ -304,6 +318,8 @@ Timestamp Worker::send_bursts(std::span<OutgoingBurst> bursts) {
   for (const auto& [burst, stream_id, accepted_count, has_send_error] : bursts) {
     if (burst.route.is_tunnelled) continue;
     udp_batch_.push_back({burst.bytes, burst.segment_size, burst.route.address});
+    udp_batch_.back().permits_segmentation = burst.permits_segmentation;
+    if (!burst.permits_segmentation) log_lost_segmentation(burst.route.address);
     // The client and its NAT accept only the address that it dialled, and the kernel's route may choose another.
     if (is_wildcard_bound_) udp_batch_.back().source = &find_stream(stream_id)->local_address;
   }

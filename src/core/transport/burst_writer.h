@@ -23,6 +23,7 @@ struct Burst {
   std::uint16_t segment_size = 0;
   Traffic traffic;
   Route route;
+  bool permits_segmentation = true;
 };
 
 /// Cuts a path's pending content into sealed bursts, within the pacer and the in-flight limit.

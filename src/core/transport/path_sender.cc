@@ -125,6 +125,14 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
   update_status();
   if (digest.losses.datagram_count > 0) tail_timer_.record_report(hold_time, arrival_time);
   frames_.finish_report(now);
+  if (segmentation_.finish_report()) restart_measurements(now);
+}
+
+void PathSender::restart_measurements(Timestamp now) {
+  route_start_sequence_ = counters_.sent.datagram_count;
+  frames_.get_repair_policy().get_loss_model() = {};
+  controller_->forget_congestion();
+  activate_path({}, now);
 }
 
 void PathSender::adapt_burst_duration(const FeedbackDigest& digest) {
@@ -134,6 +142,7 @@ void PathSender::adapt_burst_duration(const FeedbackDigest& digest) {
 
 void PathSender::handle_delivery(const SentBurst& datagrams) {
   frames_.record_delivery(datagrams);
+  segmentation_.record_delivery(datagrams);
   mtu_.record_delivery(datagrams.datagram_size);
   if (datagrams.kind == BurstKind::mtu_probe) mtu_.record_probe_result(datagrams.datagram_size, true);
 }
@@ -143,6 +152,7 @@ void PathSender::handle_loss(const SentBurst& datagram, DropCause cause) {
   if (datagram.kind == BurstKind::mtu_probe) {
     mtu_.record_probe_result(datagram.datagram_size, false);
   } else if (cause == DropCause::network_loss) {
+    segmentation_.record_loss(datagram);
     has_oversized_loss_ = has_oversized_loss_ || datagram.datagram_size > mtu_.get_datagram_size();
     const bool has_queue = !status_.has_standing_queue && status_.queue_delay >= 1ms + status_.jitter;
     mtu_.record_loss(datagram.datagram_size, datagram.send_time, has_queue);
@@ -216,12 +226,15 @@ bool PathSender::queue_bulk_message(ByteView message) {
 
 Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output, Timestamp now) {
   expire_frames(now);
-  return writer_.write_burst(traffic_class, max_size, output, now);
+  Burst burst = writer_.write_burst(traffic_class, max_size, output, now);
+  burst.permits_segmentation = segmentation_.permits_segmentation();
+  return burst;
 }
 
 void PathSender::commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time) {
   const bool is_bulk_message_due = queue_.is_bulk_message_due();
-  const SentBurst& burst = writer_.commit_burst(accepted_count, has_send_error, return_time);
+  SentBurst burst = writer_.commit_burst(accepted_count, has_send_error, return_time);
+  burst.is_segmented = accepted_count > 1 && segmentation_.permits_segmentation() && !status_.route.is_tunnelled;
   if (accepted_count > 0) {
     history_.record_burst(burst);
     tail_timer_.record_burst(burst);

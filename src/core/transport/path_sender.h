@@ -4,6 +4,7 @@
 #include "core/congestion/round_trip_estimator.h"
 #include "core/protocol/messages.h"
 #include "core/transport/burst_writer.h"
+#include "core/transport/segmentation_monitor.h"
 #include "core/transport/tail_loss_timer.h"
 #include "core/transport/transport_config.h"
 
@@ -106,6 +107,7 @@ class PathSender final : private SentHistory::Listener {
   [[nodiscard]] bool is_replaced(const SentBurst& datagram) const override;
 
   void handle_feedback(const Feedback& feedback, Timestamp arrival_time, Timestamp now);
+  void restart_measurements(Timestamp now);
   void switch_route(const Route& route, Timestamp now);
   void expire_frames(Timestamp now);
   void handle_tail_timeout(Timestamp now);
@@ -125,6 +127,7 @@ class PathSender final : private SentHistory::Listener {
   GatewayDatagramCodec codec_;
   SentHistory history_;
   MtuDiscovery mtu_;
+  SegmentationMonitor segmentation_;
   OutgoingFrames frames_;
   PathValidator validator_;
   RoundTripEstimator round_trip_;

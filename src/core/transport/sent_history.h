@@ -34,6 +34,7 @@ struct SentBurst {
   BurstKind kind = BurstKind::ping;
   IpVersion ip_version = IpVersion::v4;
   DatagramType type = DatagramType::probe;
+  bool is_segmented = false;  // The kernel took several datagrams as one.
 
   [[nodiscard]] bool has_fragments() const { return kind == BurstKind::fragments || kind == BurstKind::repairs; }
   [[nodiscard]] bool is_urgent() const { return !elicits_feedback() || kind == BurstKind::ping; }

@@ -173,18 +173,20 @@ void UdpSender::send_batch(int socket, std::span<OutgoingSegments> batch) {
   for (OutgoingSegments& segments : batch) {
     segments.accepted_count = 0;
     segments.has_send_error = false;
-    batch_messages_.add_message(segments, segments.bytes);
+    batch_messages_.add_segments(segments, segments.permits_segmentation);
   }
   batch_messages_.build_headers();
-  for (std::size_t index = send_messages(socket, batch_messages_, 0); index < batch.size();
-       index = send_messages(socket, batch_messages_, index + 1)) {
-    retry_segments(socket, batch[index], errno);
+  const std::vector<Slot>& slots = batch_messages_.slots;
+  for (std::size_t index = send_messages(socket, batch_messages_, 0); index < slots.size();
+       index = send_messages(socket, batch_messages_, index)) {
+    OutgoingSegments& segments = *slots[index].owner;
+    retry_segments(socket, segments, errno);
+    while (index < slots.size() && slots[index].owner == &segments) ++index;
   }
 }
 
 void UdpSender::retry_segments(int socket, OutgoingSegments& segments, int error_number) {
-  const std::size_t datagram_count = count_segments(segments.bytes.size(), segments.segment_size);
-  bool uses_gso = datagram_count > 1;
+  bool uses_gso = segments.permits_segmentation && segments.bytes.size() > segments.segment_size;
   for (int failed_attempt_count = 0; error_number != ENOBUFS; error_number = errno) {
     if (error_number == EAGAIN) {
       if (!overflow_sockets_) return;
@@ -200,13 +202,7 @@ void UdpSender::retry_segments(int socket, OutgoingSegments& segments, int error
       if (segments.has_send_error) return;
     }
     retry_messages_.slots.clear();
-    if (uses_gso) {
-      retry_messages_.add_message(segments, segments.bytes);
-    } else {
-      for (std::size_t index = segments.accepted_count; index < datagram_count; ++index) {
-        retry_messages_.add_message(segments, get_segment(segments.bytes, segments.segment_size, index));
-      }
-    }
+    retry_messages_.add_segments(segments, uses_gso);
     retry_messages_.build_headers();
     if (send_messages(socket, retry_messages_, 0) == retry_messages_.slots.size()) return;
   }
@@ -224,8 +220,12 @@ std::size_t UdpSender::send_messages(int socket, MessageList& messages, std::siz
   return index;
 }
 
-void UdpSender::MessageList::add_message(OutgoingSegments& owner, ByteView bytes) {
-  slots.push_back({.owner = &owner, .buffer = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}});
+void UdpSender::MessageList::add_segments(OutgoingSegments& owner, bool uses_gso) {
+  const std::size_t size = uses_gso ? owner.bytes.size() : owner.segment_size;
+  for (std::size_t index = owner.accepted_count; index < count_segments(owner.bytes.size(), size); ++index) {
+    const ByteView bytes = get_segment(owner.bytes, size, index);
+    slots.push_back({.owner = &owner, .buffer = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}});
+  }
 }
 
 void UdpSender::MessageList::build_headers() {

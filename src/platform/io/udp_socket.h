@@ -94,7 +94,8 @@ struct OutgoingSegments {
   SocketAddress destination;
   std::size_t accepted_count = 0;         // Set by send_batch: the leading datagrams that the kernel accepted.
   const SocketAddress* source = nullptr;  // Optional. Only its IP address is used, if `destination` has that version.
-  bool has_send_error = false;  // Set by send_batch if the others failed for any cause but a full buffer or queue.
+  bool has_send_error = false;       // Set by send_batch if the others failed for any cause but a full buffer or queue.
+  bool permits_segmentation = true;  // If false, each datagram is a message of its own.
 };
 
 /// Sends each datagram at most once, and reports exactly which ones the kernel accepted.
@@ -123,7 +124,8 @@ class UdpSender {
 
   /// The argument of sendmmsg, with the memory that it points to.
   struct MessageList {
-    void add_message(OutgoingSegments& owner, ByteView bytes);
+    /// Adds what the kernel has not accepted yet.
+    void add_segments(OutgoingSegments& owner, bool uses_gso);
     void build_headers();
 
     std::vector<Slot> slots;
@@ -137,7 +139,7 @@ class UdpSender {
 
   SendCall send_call_;
   std::uint64_t icmp_error_count_ = 0;
-  MessageList batch_messages_;  // One for each element of the batch.
+  MessageList batch_messages_;
   MessageList retry_messages_;
   std::optional<OverflowSockets> overflow_sockets_;
 };

@@ -95,6 +95,7 @@ void TestPath::send_burst(TrafficClass traffic_class) {
   const Burst burst = sender.write_burst(traffic_class, kTurnSize, output_, now);
   std::size_t count = burst.traffic.datagram_count;
   if (count == 0) return;
+  permits_segmentation = burst.permits_segmentation;
   if (conditions.get_accepted_count) count = conditions.get_accepted_count(count);
   const bool is_oversized = burst.segment_size > conditions.max_accepted_size;
   if (is_oversized) count = 0;
@@ -102,6 +103,7 @@ void TestPath::send_burst(TrafficClass traffic_class) {
   for (std::size_t index = 0; index < count; ++index) {
     const ByteView bytes = burst.bytes.subspan(index * burst.segment_size, burst.segment_size);
     sent_datagrams.push_back({now, {bytes.begin(), bytes.end()}, burst.route});
+    if (conditions.drops_segmented_sends && count > 1 && burst.permits_segmentation) continue;
     if (conditions.intercept_datagram) {
       conditions.intercept_datagram(sent_datagrams.back());
     } else {

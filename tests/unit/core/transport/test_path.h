@@ -34,6 +34,7 @@ struct PathConditions {
   Duration queue_limit = 100ms;
   double loss_rate = 0;  // In both directions.
   bool blocks_udp = false;
+  bool drops_segmented_sends = false;
   Duration tunnel_lag{};                             // Added to the delay of the client's tunnelled datagrams.
   std::size_t max_accepted_size = kMaxDatagramSize;  // The gateway's kernel refuses a larger datagram.
   std::size_t max_datagram_size = kMaxDatagramSize;  // The link drops a larger datagram, in both directions.
@@ -82,6 +83,7 @@ class TestPath final : PathSender::Observer, PathReceiver::Observer {
   ByteVector last_client_datagram;
   int client_datagram_count = 0;
   Traffic dropped;
+  bool permits_segmentation = true;  // Of the last burst.
   std::vector<FrameTransfer> transfers;
   std::map<FrameIndex, Duration> frame_delays;  // Of intact frames, beyond the link's delay.
   std::vector<ByteVector> received_messages;

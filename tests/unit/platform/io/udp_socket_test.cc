@@ -71,6 +71,19 @@ TEST_F(UdpSocketTest, SendsEachDatagramOnceWhenGsoStartsToFailAndBufferFills) {
   EXPECT_THAT(receive_numbers(), ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
 }
 
+TEST_F(UdpSocketTest, SendsSingleDatagramsWithoutSegmentationAndStopsAtFullBuffer) {
+  batch_[0].permits_segmentation = batch_[1].permits_segmentation = false;
+  std::vector<std::size_t> message_sizes;
+  UdpSender sender([&](int socket, mmsghdr* messages, unsigned, int flags) {
+    message_sizes.push_back(messages->msg_hdr.msg_iov->iov_len / kSegmentSize);
+    errno = EAGAIN;
+    return message_sizes.size() == 5 ? -1 : ::sendmmsg(socket, messages, 1, flags);
+  });
+  EXPECT_THAT(send_batch(std::move(sender)), ElementsAre(3, 1, 3));
+  EXPECT_THAT(message_sizes, ElementsAre(1, 1, 1, 1, 1, 3));
+  EXPECT_THAT(receive_numbers(), ElementsAre(0, 1, 2, 3, 6, 7, 8));
+}
+
 TEST_F(UdpSocketTest, FallsBackWhenTheKernelRefusesGsoWithEinval) {
   set_socket_option(sender_.get(), SOL_SOCKET, SO_NO_CHECK, 1);
   EXPECT_THAT(send_batch(UdpSender()), ElementsAre(3, 3, 3));
