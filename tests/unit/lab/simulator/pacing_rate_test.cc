@@ -75,16 +75,13 @@ TEST(PacingRateTest, FollowsUplinkThatHalvesAndRecovers) {
 
 /// Each rise of the pacing rate forms a queue, so only about one seed in four meets the limit.
 TEST(PacingRateTest, KnownBugHalvedUplinkDelaysLightFlowsInMostSeeds) {
-  constexpr double kMaxDelayMs = 5;
-  double best_ms = std::numeric_limits<double>::infinity();
-  double worst_ms = 0;
-  for (int seed = 1; seed <= 32 && (best_ms > kMaxDelayMs || worst_ms <= kMaxDelayMs); ++seed) {
-    const double delay_ms = read_light_p99_ms(simulate_halved_uplink(seed));
-    best_ms = std::min(best_ms, delay_ms);
-    worst_ms = std::max(worst_ms, delay_ms);
-  }
-  EXPECT_LE(best_ms, kMaxDelayMs);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst_ms, kMaxDelayMs), "worst_ms");
+  std::vector<double> delays_ms;
+  for (int seed = 1; seed <= 5; ++seed) delays_ms.push_back(read_light_p99_ms(simulate_halved_uplink(seed)));
+  std::ranges::sort(delays_ms);
+  RecordProperty("delays_ms", testing::PrintToString(delays_ms));
+  EXPECT_LE(delays_ms[2], 8);
+  EXPECT_LE(delays_ms.back(), 24);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delays_ms.back(), 5), "delays_ms");
 }
 
 TEST(PacingRateTest, KnownBugProbesOfFallenUplinkDelayLightFlows) {

@@ -62,7 +62,7 @@ TEST(RateControlTest, EstimateReturnsAfterDipThroughJitter) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
   // One session in twelve stays low, which KnownLimitsTest records.
   const std::vector<float> estimates_mbps = read_final_estimates_mbps(run);
-  EXPECT_THAT(estimates_mbps, testing::Contains(testing::Gt(20)).Times(testing::Ge(19)));
+  EXPECT_THAT(estimates_mbps, testing::Contains(testing::Gt(20)).Times(testing::Ge(22)));
   EXPECT_THAT(estimates_mbps, testing::Each(testing::Lt(52)));
 }
 
