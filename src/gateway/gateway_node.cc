@@ -32,7 +32,7 @@ LedgerServiceConfig create_ledger_config(const GatewayConfig& config, LedgerPush
 }
 
 DataPlaneConfig create_data_plane_config(const GatewayConfig& config, const TracerFactory& create_tracer,
-                                         SessionEventSink& event_sink) {
+                                         ConnectionEventSink& event_sink) {
   GatewayCoreConfig core = config.core;
   core.event_sink = &event_sink;
   core.read_wall_time = get_wall_time;
@@ -90,9 +90,9 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
     has_fleet_list_ = fleet_.get_member_count() > 1;
     load_gossip_.emplace(
         fleet_, policy_, [this] { return data_plane_->get_core().get_coarse_load(get_monotonic_time()); },
-        [this] { publish_members(); });
+        [this](LoadGossip& gossip) { publish_members(gossip); });
   }
-  publish_members();
+  publish_members(*load_gossip_);
   start_servers(config);
   run_announcer_.emplace(fleet_, policy_, ledger_.get_local_run());
   if (!directory_) return;
@@ -190,12 +190,12 @@ void GatewayNode::set_members(const std::vector<FleetMember>& members) {
   spdlog::info("the fleet has {} gateways", fleet_.get_member_count());
   if (!load_gossip_) return;
   has_fleet_list_ = true;
-  publish_members();
+  publish_members(*load_gossip_);
 }
 
-void GatewayNode::publish_members() {
+void GatewayNode::publish_members(LoadGossip& gossip) {
   const std::scoped_lock lock(publication_mutex_);
-  if (has_fleet_list_) data_plane_->get_core().set_membership(load_gossip_->list_entries());
+  if (has_fleet_list_) data_plane_->get_core().set_membership(gossip.list_entries());
 }
 
 void GatewayNode::start_servers(const GatewayConfig& config) {

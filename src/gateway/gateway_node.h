@@ -41,7 +41,7 @@ class GatewayNode final : public ManagedGateway {
  private:
   void set_members(const std::vector<FleetMember>& members);
   [[nodiscard]] GatewaySnapshot create_snapshot();
-  void publish_members();
+  void publish_members(LoadGossip& gossip);
   void start_servers(const GatewayConfig& config);
 
   GatewayCoreConfig core_config_;

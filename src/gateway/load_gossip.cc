@@ -25,7 +25,7 @@ constexpr std::size_t kMaxFormerReportCount = 1'024;
 }  // namespace
 
 LoadGossip::LoadGossip(const Fleet& fleet, const PolicyStore& policy, std::function<GatewayLoad()> read_load,
-                       std::function<void()> publish_entries)
+                       std::function<void(LoadGossip&)> publish_entries)
     : fleet_(fleet),
       policy_(policy),
       read_load_(std::move(read_load)),
@@ -72,7 +72,7 @@ Duration LoadGossip::run_round() {
   if (sequence != published_sequence_ && now >= next_publication_time_) {
     published_sequence_ = sequence;
     next_publication_time_ = now + (kPublicationIntervalPerMember * fleet_.get_member_count());
-    publish_entries_();
+    publish_entries_(*this);
   }
   return kGossipRoundInterval;
 }

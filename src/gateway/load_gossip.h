@@ -14,7 +14,7 @@ class LoadGossip {
  public:
   /// Both callbacks run on another thread. `publish_entries` is called after loads have changed.
   LoadGossip(const Fleet& fleet, const PolicyStore& policy, std::function<GatewayLoad()> read_load,
-             std::function<void()> publish_entries);
+             std::function<void(LoadGossip&)> publish_entries);
 
   [[nodiscard]] LoadChanges handle_exchange(const LoadExchange& exchange);
   /// Returns the fleet's members with their zones and loads.
@@ -38,7 +38,7 @@ class LoadGossip {
   const Fleet& fleet_;
   const PolicyStore& policy_;
   std::function<GatewayLoad()> read_load_;
-  std::function<void()> publish_entries_;
+  std::function<void(LoadGossip&)> publish_entries_;
   std::mutex table_mutex_;
   LoadTable table_;
   Timestamp next_report_time_;

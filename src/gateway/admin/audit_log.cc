@@ -13,19 +13,19 @@ namespace {
 /// About 15 MB. The start of 1,000 sessions causes 5,000 events.
 constexpr std::size_t kMaxQueuedEventCount = 100'000;
 
-Json describe_event(const SessionEvent& event) {
+Json describe_event(const ConnectionEvent& event) {
   Json fields{{"session_id", event.claims.session_id},
               {"account", event.claims.account},
               {"role", get_enum_name(event.claims.role)},
               {"address", format_address(event.peer_address)}};
   switch (event.kind) {
-    case SessionEventKind::connection_opened:
+    case ConnectionEventKind::connection_opened:
       fields["key_id"] = event.claims.key_id;
       break;
-    case SessionEventKind::connection_closed:
+    case ConnectionEventKind::connection_closed:
       fields["reason"] = get_enum_name(event.close_reason);
       break;
-    case SessionEventKind::session_activated:
+    case ConnectionEventKind::session_activated:
       fields.update({{"cause", get_enum_name(event.cause)}, {"epoch", event.epoch}});
       break;
   }
@@ -52,7 +52,7 @@ void AuditLog::write_event(std::string_view name, const Json& fields) const {
   output_.flush_lines();
 }
 
-void AuditLog::record_event(SessionEvent event) {
+void AuditLog::record_event(ConnectionEvent event) {
   const std::scoped_lock lock(mutex_);
   if (events_.empty()) task_->request_iteration();
   if (events_.size() < kMaxQueuedEventCount) {

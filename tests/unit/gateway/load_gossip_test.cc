@@ -16,7 +16,7 @@ struct GossipNode {
   GossipNode(GatewayId gateway_id, const PolicyStore& policy)
       : fleet({{.gateway_id = gateway_id}, "", "zone-" + std::to_string(gateway_id % 3)}),
         gossip(
-            fleet, policy, [this] { return GatewayLoad{.availability = availability}; }, [] {}),
+            fleet, policy, [this] { return GatewayLoad{.availability = availability}; }, [](LoadGossip&) {}),
         server(std::in_place, "127.0.0.1:0", gateway_id, policy, [this](const PeerRequest& request) {
           return PeerReply{.load_changes = gossip.handle_exchange(std::get<LoadExchange>(request))};
         }) {}

@@ -53,7 +53,7 @@ void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
                                         peers_.get_max_rate(), now);
     ++context_.counters.activation_counts[request.cause];
     peers_.get_client()->stream.report_event(
-        {.kind = SessionEventKind::session_activated, .cause = request.cause, .epoch = request.epoch});
+        {.kind = ConnectionEventKind::session_activated, .cause = request.cause, .epoch = request.epoch});
   } else if (is_valid) {
     context_.count_rejection(Rejection::gateway_full);
   }

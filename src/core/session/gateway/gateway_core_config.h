@@ -9,7 +9,7 @@
 
 namespace vuora {
 
-class SessionEventSink;
+class ConnectionEventSink;
 
 /// The lab records a shard's index in one byte.
 inline constexpr std::size_t kMaxShardCount = 256;
@@ -20,7 +20,7 @@ struct GatewayCoreConfig {
   std::size_t shard_count = 1;
   SchedulerConfig scheduler;
   TransportConfig transport;
-  SessionEventSink* event_sink = nullptr;              // Optional.
+  ConnectionEventSink* event_sink = nullptr;           // Optional.
   std::function<WallTime()> read_wall_time = nullptr;  // Optional, for DesktopStart. It must be thread-safe.
   std::string zone{};                                  // The failure domain. Empty if there is none.
   HandshakeBudget handshake_budget{};

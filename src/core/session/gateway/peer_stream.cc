@@ -52,8 +52,8 @@ KeyFingerprints PeerStream::list_key_fingerprints() const {
   return fingerprints;
 }
 
-void PeerStream::report_event(SessionEvent event) const {
-  SessionEventSink* const sink = context_.core.get_config().event_sink;
+void PeerStream::report_event(ConnectionEvent event) const {
+  ConnectionEventSink* const sink = context_.core.get_config().event_sink;
   if (sink == nullptr) return;
   event.claims = claims_;
   event.peer_address = peer_address_;

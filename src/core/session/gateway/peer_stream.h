@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/token_bucket.h"
-#include "core/session/gateway/session_event.h"
+#include "core/session/gateway/connection_event.h"
 #include "core/session/gateway/shard_context.h"
 
 namespace vuora {
@@ -60,7 +60,7 @@ class PeerStream {
   [[nodiscard]] bool is_open() const { return is_open_; }
 
   /// Adds this endpoint's claims and address to `event`, and passes it to the gateway's event sink.
-  void report_event(SessionEvent event) const;
+  void report_event(ConnectionEvent event) const;
 
   [[nodiscard]] const SocketAddress& get_peer_address() const { return peer_address_; }
   [[nodiscard]] StreamId get_id() const { return stream_id_; }

@@ -37,7 +37,7 @@ void SessionPeers::handle_stream_opened(StreamId stream_id, const TokenClaims& c
   }
   SessionPeer& peer = *peers_.emplace_back(
       new SessionPeer{.stream = {context_, stream_id, flow_id_, claims, key_secret, now}, .secrets = secrets});
-  peer.stream.report_event({.kind = SessionEventKind::connection_opened});
+  peer.stream.report_event({.kind = ConnectionEventKind::connection_opened});
   if (const std::optional<CloseReason> refusal = peer.stream.check_access(now)) close_peer(peer, *refusal, now);
   close_ended_peers(now);
 }
@@ -159,7 +159,7 @@ void SessionPeers::close_peers(CloseReason reason, Timestamp now) {
 void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp now) {
   maintenance_time_ = now;
   if (std::exchange(peer.state, PeerState::closing) == PeerState::closing) return;
-  peer.stream.report_event({.kind = SessionEventKind::connection_closed, .close_reason = reason});
+  peer.stream.report_event({.kind = ConnectionEventKind::connection_closed, .close_reason = reason});
   if (&peer == client_ || &peer == desktop_ || reason == CloseReason::replaced) {
     peer.accepts_handovers = is_orderly_close(reason);
   } else if (is_access_refusal(reason)) {
@@ -195,7 +195,7 @@ void SessionPeers::detach_desktop(CloseReason reason, Timestamp now) {
     client_->accepts_handovers = is_orderly_close(reason);
     const CloseReason client_reason =
         ends_session || reason == CloseReason::session_moved ? reason : CloseReason::peer_detached;
-    client_->stream.report_event({.kind = SessionEventKind::connection_closed, .close_reason = client_reason});
+    client_->stream.report_event({.kind = ConnectionEventKind::connection_closed, .close_reason = client_reason});
     detach_client(client_reason, Role::desktop, now);
   }
   if (connection_ != nullptr) connection_->set_desktop_attached(false, now);

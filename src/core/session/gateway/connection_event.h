@@ -5,11 +5,11 @@
 
 namespace vuora {
 
-VUORA_ENUM(SessionEventKind, connection_opened, connection_closed, session_activated);
+VUORA_ENUM(ConnectionEventKind, connection_opened, connection_closed, session_activated);
 
 /// A change in one endpoint's connection to this gateway. That of `session_activated` is the client's.
-struct SessionEvent {
-  SessionEventKind kind = SessionEventKind::connection_opened;
+struct ConnectionEvent {
+  ConnectionEventKind kind = ConnectionEventKind::connection_opened;
   TokenClaims claims;
   SocketAddress peer_address;
   CloseReason close_reason = CloseReason::session_closed;  // For connection_closed.
@@ -17,12 +17,12 @@ struct SessionEvent {
   Epoch epoch = 0;
 };
 
-class SessionEventSink {
+class ConnectionEventSink {
  public:
-  virtual ~SessionEventSink() = default;
+  virtual ~ConnectionEventSink() = default;
 
   /// Thread-safe. It must not wait for I/O.
-  virtual void record_event(SessionEvent event) = 0;
+  virtual void record_event(ConnectionEvent event) = 0;
 };
 
 }  // namespace vuora
