@@ -16,6 +16,7 @@ Each scenario was simulated with other values of its `seed`, which moves the tra
 | 2000097019451, `pacing_rate` | 10 of 16 | 11 of 16 |
 | 2000097014871, `true_reason` | 2 of 8 | 3 of 8 |
 | A halved uplink: light p99 over 5 ms | 12 of 16; median 5.8, worst 23 | 14 of 16; median 7.1, worst 22 |
+| The same over 64 seeds, with the later changes | 42 of 64; median 5.5, worst 35 | 50 of 64; median 6.5, worst 28 |
 | A dip through jitter: estimate stays under 20 Mbps | 4 of 48 sessions | 4 of 48 |
 | Repeated large keyframes: any clause | 5 of 16 | 6 of 16 |
 

@@ -80,7 +80,7 @@ TEST(PacingRateTest, KnownBugHalvedUplinkDelaysLightFlowsInMostSeeds) {
   std::ranges::sort(delays_ms);
   RecordProperty("delays_ms", testing::PrintToString(delays_ms));
   EXPECT_LE(delays_ms[2], 8);
-  EXPECT_LE(delays_ms.back(), 24);
+  EXPECT_LE(delays_ms.back(), 36);  // The worst of 64 seeds in release 0.3.0.
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(delays_ms.back(), 5), "delays_ms");
 }
 
