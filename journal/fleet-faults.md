@@ -60,3 +60,25 @@ A thread of the rig stands for hundreds of hosts, so real ends would not slow ea
 
 A gateway with few sessions probes each one 36 times a second, to have enough samples of its health. That is why 1,000 sessions
 already take 7.7 cores, and 600 on 150 gateways 4.7. 10,000 sessions on 1,000 gateways would not fit 32 cores.
+
+## On a quiet machine, beside the previous dialling
+
+A dedicated 32-core EPYC VM ran 439af65c and 9031a78d alternately with the same rig: `--session-count 6000 --gateway-count 40
+--login-duration-s 20 --cases login silent restart pause`. The faults follow each other on one fleet, and the commits differ in more than dialling.
+
+| Figure | Previous, three runs | With the budget, three runs |
+| --- | --- | --- |
+| Last login's picture, s | 0.10, 1.43, 1.43 | 0.09, 0.10, 0.10 |
+| Silent deaths: sessions over 2 s, of 1,213 | 0, 0, 1 | 14, 6, 0 |
+| The last of them, s | 1.75, 1.40, over 10 | over 10, 7.47, 1.45 |
+| Other sessions that moved | 0, 0, 2 | 144, 0, 0 |
+| Restart: median, s | all over 30 | 20.8, 8.7, 7.1 |
+| The last, s | all over 30 | over 30, 16.3, 12.1 |
+| Dials for each session | 192, 200, 202 | 32.6, 16.3, 14.3 |
+| Pause: sessions that moved | Still collapsed from the restart | 414, 288, 236 |
+| Gateway cores before; 5 to 11 s after | | 6.2; 19 |
+| Time that the virtual cores waited for their host, s | 28.9, 2.8, 3.1 | 22.9, 10.9, 3.3 |
+
+The budget turns a lasting collapse after a restart into a slow recovery. Silent deaths may have become worse: the misses follow the host's
+wait, but the previous dialling had none in its own worst run. The rig's end threads were up to 5.4 s late, and their part is not separated.
+The benchmark prints "met" for a pause of a fleet that is already collapsed, because it compares with the CPU time just before.

@@ -44,3 +44,16 @@ It changes when standbys connect, and the simulator now answers a SYN during a p
 | 41005832, `fair_share` | 7 of 16 | 7 of 16 |
 | 2000000000014, `link_rate` | 7 of 160, and 13 with `vuora/3` alone | 15 of 160 |
 | Ten sessions while every gateway loses 10% on ingest, `picture_age` | 11 of 16 | 8 of 16 |
+
+## The counts of the search
+
+| Seeds | Fail at 779f3ced | With `vuora/3`, the dial budget and the channel reserve |
+| --- | --- | --- |
+| 10,000 from 131,000,000 | 17 | 24 |
+| 10,000 from 141,000,000, run once to tell noise from a change | 29 | 26 |
+| 20,000 from 2,000,131,000,000, without the new clause `no_starvation` | 123 | 122 |
+
+The first row grew, mostly by bursts of 5.0 to 5.7 ms and shares just outside 10%. The second does not confirm a change.
+
+`experiments/whole_frames.patch` breaks `picture_age` in seed 2000000000019, with 2.18 s. Twelve other values of its `seed` pass on both
+builds, with an oldest picture of 1.72 s, except one of 1.89 s with the patch. So that is not shown to be an old bug, and the patch waits.
