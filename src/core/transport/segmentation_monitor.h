@@ -15,7 +15,7 @@ class SegmentationMonitor {
     if (datagrams.is_segmented) {
       has_delivered_segments_ = true;
       evidence_ = {};
-    } else {
+    } else if (datagrams.kind != BurstKind::challenge) {  // A challenge takes another route.
       evidence_.single_send_time = std::max(evidence_.single_send_time, datagrams.send_time);
       evidence_.max_single_size = std::max(evidence_.max_single_size, datagrams.datagram_size);
     }
