@@ -49,7 +49,7 @@ It changes when standbys connect, and the simulator now answers a SYN during a p
 
 | Seeds | Fail at 779f3ced | With `vuora/3`, the dial budget and the channel reserve |
 | --- | --- | --- |
-| 10,000 from 131,000,000 | 17 | 24 |
+| 10,000 from 131,000,000 | 17 | 23 |
 | 10,000 from 141,000,000, run once to tell noise from a change | 29 | 26 |
 | 20,000 from 2,000,131,000,000, without the new clause `no_starvation` | 123 | 122 |
 
