@@ -49,7 +49,7 @@ class Archive {
   [[nodiscard]] virtual std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) = 0;
 };
 
-/// Opens a connection for one batch. Throws ArchiveError on failure.
+/// Returns a connection for one batch. Throws ArchiveError on failure.
 using ArchiveConnector = std::function<std::shared_ptr<Archive>()>;
 
 }  // namespace vuora

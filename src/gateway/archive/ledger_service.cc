@@ -10,8 +10,8 @@
 #include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/ledger_clock.h"
 #include "gateway/archive/ledger_query.h"
+#include "gateway/archive/shared_archive.h"
 #include "gateway/archive/shared_memory.h"
-#include "gateway/archive/sql_archive.h"
 #include "gateway/archive/stall_monitor.h"
 #include "gateway/archive/upload_progress_writer.h"
 #include "platform/io/clock.h"
@@ -84,22 +84,22 @@ struct LedgerService::Components {
         runs(config.data_directory, config.gateway_id, clock.read_time().wall),
         storage(get_ledger_directory(config.data_directory)),
         recovered_backlog(recover_backlog(memory)),
-        progress_writer(runs.get_local_run(), storage, [this] { return connect_archive(true); }),
+        progress_writer(runs.get_local_run(), storage, shared_archive, archive_list),
         ledger(
             {config.gateway_id, config.log_retention, generate_random<std::uint64_t>(),
              [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); },
              config.archive_retention.value_or(0s), backlog_time_file.get_start_time(), config.copy_urgent_entries,
              std::bind_front(&Components::preserve_backlog, this)},
-            memory.get_region(), storage, [this] { return connect_archive(); }, clock.read_time()) {}
+            memory.get_region(), storage, [this] { return shared_archive.create_handle(); }, clock.read_time()) {}
 
   [[nodiscard]] bool is_past_stop_deadline() const { return get_monotonic_time() >= stop_deadline.load(); }
 
-  [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive(bool repeats_registration = false) const {
+  [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
     const auto is_cancelled = [this] { return is_past_stop_deadline(); };
     if (is_cancelled()) throw ArchiveError("archive: no answer before the gateway stopped");
     auto archive = std::make_shared<SqlArchive>(
         config.archive, SqlOptions{.is_writer = true, .is_cancelled = is_cancelled, .stall_monitor = &archive_monitor});
-    archive_list.register_archive(*archive, repeats_registration);
+    archive_list.register_archive(*archive);
     return archive;
   }
 
@@ -183,6 +183,7 @@ struct LedgerService::Components {
   std::atomic<Timestamp> stop_deadline = kNever;
   StallMonitor disk_monitor;
   mutable StallMonitor archive_monitor;
+  SharedArchive shared_archive{[this] { return connect_archive(); }, [this] { return is_past_stop_deadline(); }};
   std::vector<LedgerEntry> recovered_backlog;  // Until `ledger` has queued it.
   UploadProgressWriter progress_writer;
   Ledger ledger;

@@ -161,6 +161,15 @@ class PostgresConnection final : public SqlConnection {
     return identity;
   }
 
+  /// Leaves 40% of the server's connections to queries, the policy log and the gateways that keep none.
+  [[nodiscard]] ConnectionReuse read_reuse_limit() override {
+    ConnectionReuse reuse = ConnectionReuse::briefly;
+    execute_statement(R"(SELECT 1 FROM pg_stat_database
+                         HAVING sum(numbackends) <= 0.6 * current_setting('max_connections')::INT)",
+                      {}, [&](const SqlRow&) { reuse = ConnectionReuse::indefinitely; });
+    return reuse;
+  }
+
   void execute_statement(const std::string& sql, std::span<const SqlValue> parameters,
                          const SqlRowVisitor& visit_row) override {
     send_statement(number_placeholders(sql), parameters);

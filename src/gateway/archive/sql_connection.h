@@ -43,6 +43,9 @@ struct SqlDialect {
   std::string_view expected_stamp = "0";
 };
 
+/// How long a connection may stay open while it is idle. One to SQLite would not notice that its file was replaced.
+enum class ConnectionReuse : std::uint8_t { never, briefly, indefinitely };
+
 /// Not thread-safe. Closing the connection rolls back an open transaction.
 class SqlConnection {
  public:
@@ -55,6 +58,7 @@ class SqlConnection {
   /// Returns a text that two connections, on any hosts, share only if they use the same database and not a copy of it.
   /// It may change when a host or server restarts. Throws ArchiveError.
   [[nodiscard]] virtual std::string read_identity() = 0;
+  [[nodiscard]] virtual ConnectionReuse read_reuse_limit() { return ConnectionReuse::never; }
 
   virtual void begin_write_transaction() {
     execute_statement(std::string(get_dialect().begin_write), {}, {});

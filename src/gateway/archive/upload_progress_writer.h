@@ -4,19 +4,21 @@
 
 #include "core/ledger/ledger_health.h"
 #include "core/ledger/log_storage.h"
+#include "gateway/archive/archive_list.h"
 #include "gateway/archive/ledger_store.h"
-#include "gateway/archive/sql_archive.h"
+#include "gateway/archive/shared_archive.h"
 
 namespace vuora {
 
 /// Records in the archive how much of a gateway's ledger it holds, for the queries that cannot reach the gateway.
 class UploadProgressWriter {
  public:
-  UploadProgressWriter(GatewayRun run, const LogStorage& storage, SqlArchiveConnector connect_archive)
+  UploadProgressWriter(GatewayRun run, const LogStorage& storage, SharedArchive& archive, ArchiveList& archive_list)
       : gateway_id_(run.gateway_id),
         run_number_(run.run_number),
         storage_(storage),
-        connect_archive_(std::move(connect_archive)) {}
+        archive_(archive),
+        archive_list_(archive_list) {}
 
   /// The gateway queues no more entries before `current_minute`, or none at all if it `is_stopping`. `health` was read
   /// after that became true. Returns the delay until the next call.
@@ -25,12 +27,11 @@ class UploadProgressWriter {
   [[nodiscard]] std::string get_archive_identity() const;
 
  private:
-  [[nodiscard]] bool is_log_archived(SqlArchive& archive) const;
-
   GatewayId gateway_id_;
   std::uint64_t run_number_;
   const LogStorage& storage_;
-  SqlArchiveConnector connect_archive_;
+  SharedArchive& archive_;
+  ArchiveList& archive_list_;
   bool has_written_ = false;
   mutable std::mutex identity_mutex_;
   std::string archive_identity_;

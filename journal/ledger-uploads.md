@@ -1,0 +1,17 @@
+# One connection for a gateway's uploads
+
+Every upload, urgent record and progress report opened its own PostgreSQL connection: a fork, TLS, SCRAM and a read of the schema. A closed connection requests an upload within
+a second, so in a storm of closed connections 40 gateways cost the database 1 to 1.7 cores.
+
+| Option | Verdict |
+| --- | --- |
+| A connection for each task | Four for each gateway exceed the default `max_connections` of 100 at 25 gateways. |
+| One connection, held for a whole round of the replicator | A round also reads the disk. A hung disk would block the bypass, which exists for that case. |
+| One connection, always kept | At 120 gateways, the last 20 and every query would be refused for good. |
+| One connection, locked for each call, and kept only while the server has 40% of its slots free | Chosen. It needs no knowledge of the fleet's size, and works behind PgBouncer. |
+
+A gateway that may not keep its connection opens at most one every 4 s, with a burst of four. The wait makes its batches larger. It also delays that gateway's urgent uploads, and
+their copies to peers, by up to 4 s during a storm. Raise `max_connections` to twice the fleet's size to avoid that.
+
+A kept connection can be stale after a restart, a failover or a wipe. Every call is idempotent, so one that fails within a second is repeated on a new connection, which also
+creates missing tables. SQLite still opens its file for each call, because an open handle would write to a file that has been replaced.
