@@ -53,12 +53,12 @@ void PathPacer::adapt_burst_duration(int tail_loss_count, int other_loss_count) 
   burst_duration_ = std::clamp(burst_duration_, kMinBurstDuration, kMaxBurstDuration);
 }
 
-void PathPacer::charge_bytes(WireBytes size, Timestamp now) {
+void PathPacer::charge_bytes(WireBytes size, Timestamp now, bool is_padding) {
   const Duration duration = size / peak_rate_;
   const bool is_queue_full = link_idle_time_ > now + max_own_queue_;
   link_idle_time_ = std::clamp(link_idle_time_, now, now + max_own_queue_ + kDepth) + duration;
   bucket_.charge_bytes(is_queue_full ? std::max(get_rate() * duration, size) : size, now);
-  if (budget_.get_ready_time() < now + kMaxBudgetDebt) budget_.charge_bytes(size, now);
+  if (!is_padding && budget_.get_ready_time() < now + kMaxBudgetDebt) budget_.charge_bytes(size, now);
   if (content_.get_ready_time() < now + kMaxBudgetDebt) content_.charge_bytes(size, now);
 }
 

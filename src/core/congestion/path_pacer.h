@@ -19,7 +19,8 @@ class PathPacer {
   /// Takes the number of a report's bursts that lost their tail but not their head, and of those with any other loss.
   /// Random loss causes more of the second kind, so it leaves the bursts at full size.
   void adapt_burst_duration(int tail_loss_count, int other_loss_count);
-  void charge_bytes(WireBytes size, Timestamp now);
+  /// Padding does not use the budget, because frames would wait for its debt; see journal/padding-and-frames.md.
+  void charge_bytes(WireBytes size, Timestamp now, bool is_padding = false);
 
   [[nodiscard]] WireRate get_rate() const { return bucket_.get_rate(); }
   [[nodiscard]] bool is_full(Timestamp now) const { return now >= bucket_.get_ready_time() + kDepth; }

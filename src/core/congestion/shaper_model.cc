@@ -224,8 +224,9 @@ WireBytes ShaperModel::poll_train_size(Duration round_trip, Timestamp now) {
                                       : std::min(tokens * 2, bucket_size_) * kFallTestFactor;
   const Duration duration = size / (rate_ * kPeakPacingGain);
   // A fall just after the start of one train must be reported from the next within the settling time.
-  const bool is_due =
-      unverified_size_ > kMinShaperBucketSize && now + duration + round_trip >= verification_time_ + kSettlingTime;
+  // Where other flows use the link, their frames would wait behind the train, and would spoil its measurement.
+  const bool is_due = !may_share_bucket_ && unverified_size_ > kMinShaperBucketSize &&
+                      now + duration + round_trip >= verification_time_ + kSettlingTime;
   if ((!is_due && !is_rise_test) || 2 * duration > kSettlingTime) return {};
   verification_time_ = now;
   unverified_size_ = {};

@@ -137,7 +137,8 @@ const SentBurst& BurstWriter::commit_burst(std::size_t accepted_count, bool has_
     retry_time_ = return_time + kSendRetryDelay;
   }
   if (accepted_count > 0) {
-    pacer_.charge_bytes(accepted.wire_bytes, return_time);
+    const bool is_padding = written_burst_.kind == BurstKind::capacity_probe && sources_.status.is_measured;
+    pacer_.charge_bytes(accepted.wire_bytes, return_time, is_padding);
     sources_.queue.record_sent(written_burst_);
     if (written_burst_.kind == BurstKind::challenge) sources_.validator.record_challenge_sent(return_time);
   }
