@@ -35,6 +35,13 @@ class IndexedQueue {
     while (!heap_.empty() && current_entries_[heap_.top().id].sequence != heap_.top().sequence) heap_.pop();
   }
 
+  /// Changes the key of `id` if it is queued.
+  void change_key(std::size_t id, Key key) {
+    if (id >= current_entries_.size() || current_entries_[id].sequence == 0 || current_entries_[id].key == key) return;
+    erase(id);
+    lower_key(id, key);
+  }
+
   [[nodiscard]] bool empty() const { return heap_.empty(); }
   [[nodiscard]] const Entry& top() const { return heap_.top(); }
 

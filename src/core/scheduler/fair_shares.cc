@@ -41,6 +41,13 @@ void FairShares::add_backlogged_weight(std::int64_t weight) {
   VUORA_CHECK_INVARIANT(total_weight >= 0);
 }
 
+void FairShares::add_lead_change(std::int64_t weight_change, double weighted_lead_change) {
+  const std::int64_t planned_weight =
+      planned_weight_.fetch_add(weight_change, std::memory_order_relaxed) + weight_change;
+  const auto weight = std::max<std::int64_t>({planned_weight, backlogged_weight_.load(std::memory_order_relaxed), 1});
+  mean_lead_.fetch_add(weighted_lead_change / static_cast<double>(weight), std::memory_order_relaxed);
+}
+
 WireRate FairShares::get_sustainable_share(std::uint32_t weight) const {
   return std::min(get_fair_share(1) + (used_share_per_weight_.load(std::memory_order_relaxed) * (weight - 1)),
                   get_pacing_rate());

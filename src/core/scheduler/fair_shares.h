@@ -16,6 +16,10 @@ class FairShares {
   /// `demands` are those of all shards, and `share_per_weight` is their max-min level at `pacing_rate`.
   void update_shares(std::span<const FlowDemand> demands, WireRate pacing_rate, WireRate share_per_weight);
   void add_backlogged_weight(std::int64_t weight);
+  /// Records how the total weight of a shard's planned flows has changed, and their service beyond virtual time.
+  void add_lead_change(std::int64_t weight_change, double weighted_lead_change);
+  /// Returns the service per weight that the mean backlogged flow has had beyond virtual time. Only changes matter.
+  [[nodiscard]] double get_mean_lead() const { return mean_lead_.load(std::memory_order_relaxed); }
 
   [[nodiscard]] WireRate get_pacing_rate() const { return pacing_rate_.load(std::memory_order_relaxed); }
   /// Returns the long-run share of a flow that would take all that it can get.
@@ -51,6 +55,8 @@ class FairShares {
   std::atomic<WireRate> storm_share_per_weight_;
   std::atomic<WireBytes> catch_up_size_;
   alignas(64) std::atomic<std::int64_t> backlogged_weight_ = 0;
+  std::atomic<std::int64_t> planned_weight_ = 0;
+  std::atomic<double> mean_lead_ = 0;
 };
 
 }  // namespace vuora

@@ -12,6 +12,10 @@ namespace {
 /// The depth of a flow's bucket. A light flow's holds a full-screen change; see journal/light-flows.md.
 constexpr double kBucketSize = 2;
 constexpr double kLightBucketSize = 5;
+/// It also holds one keyframe, if that is at most this much of the share. The flow's ShareWindow takes the loan back if
+/// a storm follows; see journal/whole-frames.md.
+constexpr WireBytes kKeyframeBucketSize{360'000};
+constexpr Duration kMaxKeyframeBucketDuration = 250ms;
 /// A backlog of this many buckets may be the start of a storm, in which tokens would be service beyond the share.
 constexpr double kMaxBacklogPerBucket = 1.5;
 
@@ -20,13 +24,13 @@ constexpr double kMaxBacklogPerBucket = 1.5;
 constexpr double kMaxCredit = 1;
 constexpr double kMaxBlockedCredit = 4;
 constexpr double kMaxIngestCredit = 2;
+/// The lag at which a rejected frame is sent, and the credit in which the flow keeps that lag for its next frame.
+constexpr double kRejectedLag = 1.65;
+constexpr double kMaxRejectedCredit = 2;
 /// While the workers lack CPU time, frames arrive in batches, and a requested one waits for its read.
 constexpr double kMaxBatchedCredit = 3;
 /// How far virtual time may then advance from the arrival of input that is still unread.
 constexpr double kMaxUnreadInputLead = 1;
-
-/// A frame that will probably expire ranks this much later, which leaves the service to the flow's next frame.
-constexpr double kSpeculativeTagOffset = 1.5;
 
 /// How far bulk service may leave tag order. A shard that leads needs a higher balance, so it uses only link time that
 /// the others leave. A briefly preempted shard thus idles no link, and catches up afterwards.
@@ -41,10 +45,12 @@ constexpr Duration kMaxPriorityOverdraft = 500us;
 /// An overdraft is a queue on the uplink, which a smaller frame cannot overtake. A backlog of this size gets half.
 constexpr double kHalfOverdraftBacklog = 0.125;
 
-double get_max_credit(FlowActivity activity, FlowClass flow_class) {
+double get_max_credit(FlowActivity activity, FlowClass flow_class, const LeadPlanner* planner) {
   if (flow_class == FlowClass::path_limited) return 0;
   if (activity == FlowActivity::idle) return kMaxIngestCredit;
-  return flow_class == FlowClass::overloaded && activity != FlowActivity::starved ? kMaxBlockedCredit : kMaxCredit;
+  if (flow_class == FlowClass::overloaded && activity != FlowActivity::starved) return kMaxBlockedCredit;
+  const bool may_lag = planner != nullptr && (flow_class == FlowClass::overloaded || planner->has_rejected_frame());
+  return may_lag ? kMaxRejectedCredit : kMaxCredit;
 }
 
 }  // namespace
@@ -63,6 +69,10 @@ void FlowScheduler::synchronize_uplink(Timestamp scheduled_time, Timestamp now) 
   VUORA_CHECK_INVARIANT(previous.virtual_time <= permit_.virtual_time && permit_.virtual_time < kNoTag);
   history_.record_value(permit_.virtual_time, now);
   batch_tag_ = kNoTag;
+  reference_.now = now;
+  reference_.virtual_time = permit_.virtual_time;
+  reference_.max_lag = kRejectedLag * permit_.quantum;
+  if (now >= step_time_) step_planners();
 }
 
 void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
@@ -80,6 +90,7 @@ void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
   }
   if (uplink_.get_kind() == SchedulerKind::fair) {
     refill_tokens(flow, state);
+    update_planner(flow_id, state);
     enqueue_flow(flow_id, state);
   } else {
     const bool was_idle = flow.lowest_activity == FlowActivity::idle;
@@ -92,23 +103,32 @@ void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
 void FlowScheduler::remove_flow(FlowId flow_id) {
   update_flow(flow_id, {});
   urgent_queue_.erase(flow_id);
+  remove_planner(flow_id);
+  // A shard without flows takes no further step, which would withdraw their weight.
+  if (planned_flow_ids_.empty()) uplink_.get_shares().add_lead_change(-std::exchange(published_weight_, 0), 0);
   flows_[flow_id] = {};
+}
+
+VirtualTime FlowScheduler::compute_unused_service(const Flow& flow, VirtualTime credit) const {
+  return std::clamp(permit_.virtual_time - credit - flow.tag, 0.0, permit_.virtual_time - flow.refill_time);
 }
 
 /// Service that the flow has not used stays in its tag as credit if the flow was kept from using it. The rest moves
 /// from the tag to the bucket, so the two together never give a flow more than its share.
 void FlowScheduler::refill_tokens(Flow& flow, const FlowState& state) const {
   const VirtualTime now = permit_.virtual_time;
-  VirtualTime credit = get_max_credit(flow.lowest_activity, state.flow_class) * permit_.quantum;
+  VirtualTime credit = get_max_credit(flow.lowest_activity, state.flow_class, flow.planner.get()) * permit_.quantum;
   if (flow.lowest_activity <= FlowActivity::starved && credit > 0 && uplink_.is_batching()) {
     credit = std::max(credit, kMaxBatchedCredit * permit_.quantum);
   }
   // A frame that waited for a worker or a stall ranks as if it had arrived in time.
   if (flow.lowest_activity == FlowActivity::idle)
     credit = std::min(credit, now - history_.get_value(state.ingest_delay - state.batch_delay));
-  const VirtualTime unused = std::clamp(now - credit - flow.tag, 0.0, now - std::exchange(flow.refill_time, now));
+  const VirtualTime unused = compute_unused_service(flow, credit);
+  flow.refill_time = now;
   flow.tag += unused;
   flow.tokens += unused;
+  if (flow.planner) flow.planner->repay_loan(unused);
 }
 
 void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
@@ -116,11 +136,17 @@ void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
   const WireBytes size =
       state.flow_class == FlowClass::path_limited ? std::min(state.backlog, state.path_burst_size) : state.backlog;
   const VirtualTime backlog = static_cast<double>(size.count) / flow.weight;
+  // One keyframe raises the flow's mean rate before it has left, and background traffic says nothing of its frames.
+  const bool keeps_class = state.flow_class == FlowClass::background ||
+                           (flow.lowest_activity != FlowActivity::idle && backlog < flow.tokens * kMaxBacklogPerBucket);
+  flow.is_light = state.flow_class == FlowClass::light || (flow.is_light && keeps_class);
   const VirtualTime depth =
-      state.flow_class == FlowClass::light
-          ? permit_.light_quantum * kLightBucketSize
+      flow.is_light
+          ? std::max(permit_.light_quantum * kLightBucketSize,
+                     std::min(static_cast<double>(kKeyframeBucketSize.count) / flow.weight, max_keyframe_tokens_))
           : (permit_.quantum * kBucketSize) + (permit_.share.bytes_per_second * to_seconds(state.batch_delay));
-  const bool is_heavy = state.flow_class == FlowClass::overloaded || backlog > depth * kMaxBacklogPerBucket;
+  const bool is_heavy =
+      (state.flow_class == FlowClass::overloaded && !flow.is_light) || backlog > depth * kMaxBacklogPerBucket;
   flow.tokens = state.is_path_under_share ? depth : std::min(flow.tokens, is_heavy ? 0 : depth);
   if (state.batch_delay > 0ns && state.flow_class != FlowClass::light) {
     // Tokens beyond this batch would be taken from the backlogged flows when the capacity falls.
@@ -136,8 +162,79 @@ void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
     priority_queue_.lower_key(flow_id, backlog);
   } else {
     priority_queue_.erase(flow_id);
-    bulk_queue_.lower_key(flow_id, flow.tag + (state.is_speculative ? kSpeculativeTagOffset * permit_.quantum : 0));
+    bulk_queue_.lower_key(flow_id, compute_bulk_key(flow));
   }
+}
+
+VirtualTime FlowScheduler::compute_bulk_key(Flow& flow) const {
+  return flow.planner ? flow.tag - flow.planner->plan_lead(flow.tag, reference_) : flow.tag;
+}
+
+void FlowScheduler::update_planner(FlowId flow_id, const FlowState& state) {
+  Flow& flow = flows_[flow_id];
+  if (!flow.planner) {
+    if (static_cast<double>(state.backlog.count) < kBucketSize * permit_.quantum * flow.weight ||
+        state.flow_class == FlowClass::background || state.flow_class == FlowClass::path_limited) {
+      return;
+    }
+    flow.planner = std::make_unique<LeadPlanner>(flow.tag, reference_);
+    planned_flow_ids_.push_back(flow_id);
+  }
+  flow.flow_class = state.flow_class;
+  flow.planner->set_frame(state.frame, flow.weight);
+  if (state.flow_class == FlowClass::path_limited) remove_planner(flow_id);
+}
+
+void FlowScheduler::remove_planner(FlowId flow_id) {
+  if (std::exchange(flows_[flow_id].planner, nullptr)) std::erase(planned_flow_ids_, flow_id);
+}
+
+VirtualTime FlowScheduler::compute_current_tag(const Flow& flow) const {
+  const double credit = flow.lowest_activity == FlowActivity::idle
+                            ? 0
+                            : get_max_credit(flow.lowest_activity, flow.flow_class, flow.planner.get());
+  return flow.tag + std::max(compute_unused_service(flow, credit * permit_.quantum) - flow.planner->get_loan(), 0.0);
+}
+
+void FlowScheduler::step_planners() {
+  step_time_ = Timestamp{(reference_.now.time_since_epoch() / ShareWindow::kStep + 1) * ShareWindow::kStep};
+  std::erase_if(planned_flow_ids_, [&](FlowId flow_id) {
+    Flow& flow = flows_[flow_id];
+    const bool has_frames = flow.lowest_activity != FlowActivity::idle && !flow.is_background;
+    if (!has_frames && flow.tag + flow.planner->get_loan() <= permit_.virtual_time) flow.planner.reset();
+    return flow.planner == nullptr;
+  });
+  std::int64_t weight = 0;
+  VirtualTime lead_change = 0;
+  for (const FlowId flow_id : planned_flow_ids_) {
+    Flow& flow = flows_[flow_id];
+    weight += flow.weight;
+    lead_change += flow.planner->take_lead_change(compute_current_tag(flow), reference_) * flow.weight;
+  }
+  if (weight != 0 || published_weight_ != 0) {
+    uplink_.get_shares().add_lead_change(weight - std::exchange(published_weight_, weight), lead_change);
+  }
+  reference_.mean_lead = uplink_.get_shares().get_mean_lead();
+  reference_.share = uplink_.get_service_rate(1);
+  max_keyframe_tokens_ = compute_service(uplink_.get_shares().get_storm_share(1), kMaxKeyframeBucketDuration);
+  for (const FlowId flow_id : planned_flow_ids_) {
+    Flow& flow = flows_[flow_id];
+    flow.planner->record_step(compute_current_tag(flow), reference_);
+    if (!flow.is_background && flow.lowest_activity == FlowActivity::ready) {
+      bulk_queue_.change_key(flow_id, compute_bulk_key(flow));
+    }
+  }
+}
+
+std::optional<WireBytes> FlowScheduler::find_credit(FlowId flow_id, Timestamp deadline) const {
+  if (flow_id >= flows_.size() || !flows_[flow_id].planner) return std::nullopt;
+  const Flow& flow = flows_[flow_id];
+  const VirtualTime tag = std::max(flow.tag, permit_.virtual_time - (kMaxRejectedCredit * permit_.quantum));
+  return WireBytes{static_cast<std::int64_t>(flow.planner->compute_credit(tag, reference_, deadline) * flow.weight)};
+}
+
+bool FlowScheduler::has_rejected_frame(FlowId flow_id, Timestamp deadline) const {
+  return flow_id < flows_.size() && flows_[flow_id].planner && flows_[flow_id].planner->has_rejected_frame(deadline);
 }
 
 std::optional<ServiceClass> FlowScheduler::find_next_class() const {
@@ -174,9 +271,10 @@ std::optional<Turn> FlowScheduler::take_turn() {
   }
   auto& frame_queue = next == ServiceClass::priority ? priority_queue_ : bulk_queue_;
   const FlowId flow_id = next == ServiceClass::urgent ? urgent_queue_.pop() : frame_queue.top().id;
+  const VirtualTime key = next == ServiceClass::bulk ? bulk_queue_.top().key : 0;
   priority_queue_.erase(flow_id);
   bulk_queue_.erase(flow_id);
-  return Turn{flow_id, *next};
+  return Turn{flow_id, *next, key};
 }
 
 void FlowScheduler::charge_turn(const Turn& turn, WireBytes size, bool is_backlogged) {
@@ -186,10 +284,11 @@ void FlowScheduler::charge_turn(const Turn& turn, WireBytes size, bool is_backlo
   flow.tokens -= spent_tokens;
   if (!flow.is_background) flow.tag += service - spent_tokens;
   flow.total_tag += service;
+  if (flow.planner) flow.planner->add_loan(spent_tokens);
   VUORA_CHECK_INVARIANT(service >= 0 && flow.tokens >= 0);
   batch_size_ += size;
   if (is_backlogged && turn.service_class == ServiceClass::bulk) {
-    batch_tag_ = std::min(batch_tag_, flow.is_background ? flow.total_tag : flow.tag);
+    batch_tag_ = std::min(batch_tag_, flow.is_background ? flow.total_tag : turn.key + service);
   }
 }
 

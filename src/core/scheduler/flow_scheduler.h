@@ -1,7 +1,10 @@
 #pragma once
 
+#include <memory>
+
 #include "core/base/indexed_queue.h"
 #include "core/scheduler/baseline_order.h"
+#include "core/scheduler/lead_planner.h"
 #include "core/scheduler/shared_uplink.h"
 
 namespace vuora {
@@ -12,11 +15,13 @@ enum class ServiceClass : std::uint8_t { urgent, priority, bulk };
 struct Turn {
   FlowId flow_id = 0;
   ServiceClass service_class = ServiceClass::bulk;
+  VirtualTime key = 0;  // By which a bulk turn was ranked.
 };
 
 /// Chooses which of one shard's flows sends next. Urgent messages go first. Then come the flows whose backlog fits
 /// their token bucket, smallest backlog first, and then the others, smallest tag first. A flow's tag is the service
 /// that it has had, and its bucket fills with the service that it left unused; see journal/simpler-scheduler.md.
+/// A flow with a large backlog ranks by its tag less the lead that its LeadPlanner chooses.
 /// Turns are taken in batches, with at most one turn per flow in each. Sans-I/O and not thread-safe.
 class FlowScheduler {
  public:
@@ -41,6 +46,11 @@ class FlowScheduler {
   [[nodiscard]] Timestamp get_next_turn_time(Timestamp now) const;
   [[nodiscard]] bool has_balance_left() const { return permit_.balance > batch_size_; }
 
+  /// Returns the bytes beyond its share that a flow may send by `deadline`, or nothing if it has had no large backlog.
+  [[nodiscard]] std::optional<WireBytes> find_credit(FlowId flow_id, Timestamp deadline) const;
+  /// Returns whether a flow's started frame, which has `deadline`, is expected to expire.
+  [[nodiscard]] bool has_rejected_frame(FlowId flow_id, Timestamp deadline) const;
+
  private:
   struct Flow {
     VirtualTime tag = 0;
@@ -50,11 +60,23 @@ class FlowScheduler {
     VirtualTime refill_time = 0;  // The virtual time at the last refill_tokens.
     std::uint32_t weight = 1;
     bool is_background = false;
+    bool is_light = false;                              // It was light when its backlog began.
+    FlowClass flow_class = FlowClass::normal;           // When it was last ready.
     FlowActivity lowest_activity = FlowActivity::idle;  // Since it was last ready.
+    std::unique_ptr<LeadPlanner> planner;               // From a large backlog until the flow is idle and has no loan.
   };
 
+  /// Returns the service since the last refill_tokens by which the tag trails virtual time beyond `credit`.
+  [[nodiscard]] VirtualTime compute_unused_service(const Flow& flow, VirtualTime credit) const;
   void refill_tokens(Flow& flow, const FlowState& state) const;
   void enqueue_flow(FlowId flow_id, const FlowState& state);
+  /// Returns the tag that refill_tokens would now give a planned flow, less the part of its loan that this would repay.
+  [[nodiscard]] VirtualTime compute_current_tag(const Flow& flow) const;
+  void update_planner(FlowId flow_id, const FlowState& state);
+  void remove_planner(FlowId flow_id);
+  /// Records the lead of each flow that has a planner, and ranks it again.
+  void step_planners();
+  [[nodiscard]] VirtualTime compute_bulk_key(Flow& flow) const;
   /// Returns the first class that has a flow.
   [[nodiscard]] std::optional<ServiceClass> find_next_class() const;
   /// Returns what the head of the class may send.
@@ -70,6 +92,11 @@ class FlowScheduler {
   IndexedQueue<VirtualTime> priority_queue_;  // By backlog per weight.
   IndexedQueue<VirtualTime> bulk_queue_;      // By tag.
   SendPermit permit_;
+  LeadReference reference_;
+  VirtualTime max_keyframe_tokens_ = 0;
+  std::vector<FlowId> planned_flow_ids_;
+  Timestamp step_time_;                // Of the next step_planners.
+  std::int64_t published_weight_ = 0;  // The total of `planned_flow_ids_` that FairShares has.
   WireBytes batch_size_;
   VirtualTime batch_tag_ = kNoTag;  // The smallest tag with which a flow of this batch returns to `bulk_queue_`.
   VirtualTimeHistory history_;

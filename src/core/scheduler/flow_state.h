@@ -22,19 +22,27 @@ enum class FlowClass : std::uint8_t {
   overloaded,    // The encoder offers more than the share.
 };
 
+/// The frame that a flow is sending.
+struct StartedFrame {
+  WireBytes unsent_size;        // With the repairs that precede it.
+  Timestamp deadline = kNever;  // kNever if there is no such frame.
+  WireRate rate;                // What the flow's share gives it.
+  bool may_borrow = false;      // It may get service ahead of the share to meet `deadline`.
+};
+
 struct FlowState {
   FlowActivity activity = FlowActivity::idle;
   bool has_urgent_traffic = false;
   // The fields below apply to a flow that is ready.
   FlowClass flow_class = FlowClass::normal;
-  bool is_speculative = false;       // It is overloaded, and its current frame will probably miss its deadline.
   bool is_path_under_share = false;  // Its path alone keeps it under its share, so it needs no tokens.
   std::uint32_t weight = 1;
   WireBytes backlog;          // Repairs, the rest of the current frame and the queued frames.
   WireBytes path_burst_size;  // The most that the path takes in one turn.
   Duration ingest_delay{};    // How much longer than usual the newest frame took to reach the scheduler.
   Duration batch_delay{};     // Its bucket also holds this much of its share, so that a batch leaves at once.
-  Timestamp enqueue_time;     // Of the current frame.
+  StartedFrame frame;
+  Timestamp enqueue_time;  // Of the current frame.
 };
 
 }  // namespace vuora

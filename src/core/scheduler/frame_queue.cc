@@ -11,6 +11,10 @@ constexpr Duration kStallMargin = 45ms;
 constexpr Duration kReplacementMargin = 20ms;
 /// A share varies by less than this within a deadline.
 constexpr double kMaxRequestedRateRatio = 1.15;
+/// A frame behind others may count on this much more service than a new one; see LeadPlanner.
+constexpr Duration kQueuedFrameAllowance = 12ms;
+/// A planned flow discards useful frames only for a recovery frame that would then finish with this margin.
+constexpr Duration kPlannedReplacementMargin = 15ms;
 /// More than a 1,000 Hz encoder produces within the deadline.
 constexpr std::size_t kMaxFrameCount = 256;
 
@@ -29,6 +33,8 @@ void FrameQueue::push_frame(Frame frame, WireBytes size, bool is_granted, const 
     has_broken_chain_ |= chains_.is_in_other_chain();
   } else if (forecast.now >= entry.frame.send_deadline) {
     refusal = LossReason::deadline_expired;
+  } else if (forecast.plan && !entry.continues_answer && entries_.size() < kMaxFrameCount) {
+    if (descriptor.is_keyframe() || is_granted) admit_planned_recovery_frame(entry, forecast);
   } else if (descriptor.is_keyframe() || is_granted) {
     refusal = admit_recovery_frame(entry, is_granted, forecast);
   } else {
@@ -151,6 +157,40 @@ std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, b
     first_excess_index_ = frame.descriptor.index;
   }
   return std::nullopt;
+}
+
+FrameQueue::UsefulBacklog FrameQueue::find_useful_backlog(const ServiceForecast& forecast) const {
+  const ServicePlan& plan = *forecast.plan;
+  if (plan.is_started_frame_rejected && forecast.started_size.count > 0) return {.is_complete = false};
+  UsefulBacklog useful{.size = forecast.started_size};
+  for (const Entry& entry : entries_) {
+    if (useful.size + entry.size >
+        plan.credit + plan.rate * (entry.frame.send_deadline - forecast.now + kQueuedFrameAllowance)) {
+      useful.is_complete = false;
+      break;
+    }
+    useful.size += entry.size;
+    ++useful.entry_count;
+  }
+  return useful;
+}
+
+void FrameQueue::admit_planned_recovery_frame(const Entry& entry, const ServiceForecast& forecast) {
+  const ServicePlan& plan = *forecast.plan;
+  const Timestamp now = forecast.now;
+  const Duration time_left = entry.frame.send_deadline - now;
+  first_excess_index_.reset();
+  const UsefulBacklog useful = find_useful_backlog(forecast);
+  if (useful.entry_count < entries_.size()) {
+    discard_frames(LossReason::superseded, now, entries_[useful.entry_count].frame.descriptor.index);
+  }
+  // Of two frames that may both expire, the one that needs the lower rate has the better chance.
+  if (plan.is_started_frame_rejected && forecast.started_size > entry.size / time_left * (started_deadline_ - now)) {
+    observer_.abandon_started_frame(started_index_, LossReason::superseded, now);
+    return;
+  }
+  const WireBytes service = plan.credit + plan.rate * (time_left - kPlannedReplacementMargin);
+  if (forecast.started_size + entry.size <= service) discard_frames(LossReason::superseded, now);
 }
 
 std::optional<Frame> FrameQueue::pop_frame(Timestamp now) {

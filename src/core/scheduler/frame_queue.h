@@ -8,6 +8,13 @@
 
 namespace vuora {
 
+/// What the scheduler offers a flow whose keyframes need about their whole send budget at its share.
+struct ServicePlan {
+  WireRate rate;
+  WireBytes credit;                        // What it may send beyond `rate` within one send budget.
+  bool is_started_frame_rejected = false;  // That frame is expected to expire.
+};
+
 /// The service that a flow can expect.
 struct ServiceForecast {
   Timestamp now;
@@ -17,6 +24,7 @@ struct ServiceForecast {
   bool is_overloaded = false;                 // The encoder has been offering more than `rate`.
   std::optional<Duration> queue_delay_limit;  // If set, an overloaded flow's deltas must finish within it.
   Timestamp answer_time;                      // When a recovery frame that is requested now will have arrived.
+  std::optional<ServicePlan> plan;
 };
 
 /// One flow's complete frames that have not been started. It sheds at the tail, so that the queue keeps draining
@@ -30,6 +38,13 @@ class FrameQueue {
     virtual void handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) = 0;
     /// A frame that pop_frame returned is not worth finishing.
     virtual void abandon_started_frame(FrameIndex index, LossReason reason, Timestamp now) = 0;
+  };
+
+  /// The started and queued frames before the first one that is expected to expire.
+  struct UsefulBacklog {
+    WireBytes size;
+    std::size_t entry_count = 0;
+    bool is_complete = true;  // No frame is expected to expire.
   };
 
   FrameQueue(FrameIndex first_index, Observer& observer) : observer_(observer), references_(first_index) {}
@@ -64,6 +79,9 @@ class FrameQueue {
   [[nodiscard]] bool has_broken_chain() const { return has_broken_chain_; }
   /// Returns whether every started and queued frame will have finished or expired by `forecast.answer_time`.
   [[nodiscard]] bool drains_before_answer(const ServiceForecast& forecast) const;
+  /// `forecast.plan` must be set.
+  [[nodiscard]] UsefulBacklog find_useful_backlog(const ServiceForecast& forecast) const;
+  [[nodiscard]] bool has_several_chains() const { return chains_.has_several_chains(); }
   /// Returns whether the newest frame is undecodable or excess, so that the encoder must stop predicting from it.
   [[nodiscard]] bool needs_recovery() const {
     return first_excess_index_ || !is_decodable(references_.get_end_index() - 1);
@@ -93,6 +111,8 @@ class FrameQueue {
   [[nodiscard]] std::optional<LossReason> admit_delta(const Entry& entry, const ServiceForecast& forecast);
   [[nodiscard]] std::optional<LossReason> admit_recovery_frame(const Entry& entry, bool is_granted,
                                                                const ServiceForecast& forecast);
+  /// Discards the frames that would expire, and the others too if `entry` can then finish.
+  void admit_planned_recovery_frame(const Entry& entry, const ServiceForecast& forecast);
   Frame remove_entry(std::vector<Entry>::iterator position);
   void discard_frame(const Frame& frame, LossReason reason, Timestamp now);
 

@@ -33,8 +33,9 @@ PayloadBytes KeyframeAdmission::compute_budget(const RecoveryCapacity& capacity)
   const PayloadBytes session_budget{
       static_cast<std::int64_t>(stagger_size / static_cast<double>(capacity.session_count))};
   const PayloadBytes deadline_budget = capacity.rate * std::min(kBudgetDuration, capacity.send_budget / 2);
-  return std::clamp(std::min(session_budget, deadline_budget), kMinKeyframeBudget,
-                    capacity.is_resuming ? kMaxResumeBudget : kMaxFrameSize);
+  const PayloadBytes planned_budget = capacity.rate * std::min(kPlannedBudgetDuration, capacity.send_budget * 3 / 4);
+  return std::clamp(capacity.is_planned ? planned_budget : std::min(session_budget, deadline_budget),
+                    kMinKeyframeBudget, capacity.is_resuming ? kMaxResumeBudget : kMaxFrameSize);
 }
 
 WireBytes KeyframeAdmission::predict_wire_size(const RecoveryCapacity& capacity) const {
@@ -48,15 +49,16 @@ WireBytes KeyframeAdmission::predict_wire_size(const RecoveryCapacity& capacity)
 }
 
 std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity& capacity, Timestamp now) {
-  if (!capacity.has_broken_chain) poll_time_ = std::max(poll_time_, predict_storm_end(capacity.rate));
+  if (!capacity.has_broken_chain && !capacity.is_planned)
+    poll_time_ = std::max(poll_time_, predict_storm_end(capacity.rate));
   if (now < poll_time_) return std::nullopt;
   // An overloaded flow's keyframe replaces its deltas and slows no other flow, so it need not wait for a ticket.
-  const bool needs_ticket = !capacity.is_overloaded || last_answer_size_.count == 0;
+  const bool needs_ticket = !capacity.is_planned && (!capacity.is_overloaded || last_answer_size_.count == 0);
   if (state_ != State::reserved) {
     const bool would_fit =
         obeys_budgets_ || last_keyframe_size_ / capacity.rate <= capacity.send_budget + capacity.link_queue_delay;
     // A starving flow is owed its share, so it spends that even on a keyframe that will probably expire.
-    if (!would_fit && !capacity.is_starving && now < grant_time_ + kRetryInterval) {
+    if (!would_fit && !capacity.is_starving && !capacity.is_planned && now < grant_time_ + kRetryInterval) {
       poll_time_ = std::min(now + kFrameTimeVariation, grant_time_ + kRetryInterval);
       return std::nullopt;
     }
@@ -101,6 +103,14 @@ Timestamp KeyframeAdmission::predict_storm_end(PayloadRate rate) const {
   }
   return unsolicited_->time + unsolicited_->interval + kFrameTimeVariation;
 }
+
+Timestamp KeyframeAdmission::predict_keyframe_time(Timestamp now) const {
+  if (!unsolicited_ || unsolicited_->interval > kRetryInterval) return kNever;
+  const Timestamp time = unsolicited_->time + unsolicited_->interval;
+  return now > time + kFrameTimeVariation ? kNever : time;
+}
+
+Duration KeyframeAdmission::get_answer_delay() const { return last_answer_delay_.value_or(kMinGrantInterval); }
 
 std::optional<Duration> KeyframeAdmission::compute_queue_delay_limit(PayloadRate rate, Timestamp now) const {
   constexpr Duration kForecastError = 10ms;

@@ -17,12 +17,16 @@ struct RecoveryCapacity {
   /// The uplink limits `rate`, the encoder offers much of it, and the flow will soon have nothing to send.
   bool is_starving = false;
   bool has_broken_chain = false;  // See FrameQueue::has_broken_chain.
+  bool is_planned = false;        // KeyframeTiming has timed the request, so nothing defers the grant.
 };
 
 /// Decides when one flow's encoder may produce a recovery frame, and how large. Requests coalesce: a flow has at most
 /// one grant reserved or unanswered.
 class KeyframeAdmission {
  public:
+  /// A planned answer replaces a frame on which the flow would have spent its share, so its budget lasts this long.
+  static constexpr Duration kPlannedBudgetDuration = 160ms;
+
   KeyframeAdmission(GrantPacer& grant_pacer, bool obeys_budgets, PayloadBytes last_keyframe_size);
 
   /// Returns a byte budget if a grant is due. Call it at get_poll_time for as long as the flow needs recovery.
@@ -39,6 +43,11 @@ class KeyframeAdmission {
   [[nodiscard]] Duration get_answer_delay_bound() const;
   /// Returns whether the flow has needed a grant lately, other than its first.
   [[nodiscard]] bool is_recurring(Timestamp now) const;
+  /// Returns the expected time from a request to its answer.
+  [[nodiscard]] Duration get_answer_delay() const;
+  /// Returns when the encoder's next keyframe of a storm is due, or kNever if there is no storm.
+  [[nodiscard]] Timestamp predict_keyframe_time(Timestamp now) const;
+  [[nodiscard]] bool obeys_budgets() const { return obeys_budgets_; }
   [[nodiscard]] PayloadBytes get_budget() const { return budget_; }
 
  private:

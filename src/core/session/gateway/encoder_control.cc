@@ -224,7 +224,8 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
                                   .is_starving = forecast.is_uplink_limited &&
                                                  unsolicited_rate_ > forecast.rate * kStarvingShareFraction &&
                                                  queue.drains_before_answer(forecast),
-                                  .has_broken_chain = queue.has_broken_chain()};
+                                  .has_broken_chain = queue.has_broken_chain(),
+                                  .is_planned = forecast.plan.has_value()};
   std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
   if (!budget) return std::nullopt;
   if (capacity.is_resuming && connection_.get_path().get_status().route.is_tunnelled) {
@@ -237,8 +238,9 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
   }
   max_budget_ = std::max(*budget / (is_picture_frozen() ? 4 : 2), kMinKeyframeBudget);
   grant_time_ = forecast.now;
-  const bool has_reference =
-      capabilities_.supports_reference_recovery && decoded_index && queue.is_decodable(*decoded_index);
+  // A frame predicted from a reference would be too small to use a planned flow's share.
+  const bool has_reference = capabilities_.supports_reference_recovery && !capacity.is_planned && decoded_index &&
+                             queue.is_decodable(*decoded_index);
   granted_reference_index_ = has_reference ? decoded_index : std::nullopt;
   ++context_.counters.keyframe_grant_count;
   return KeyframeGrant{.byte_budget = *budget, .reference_index = granted_reference_index_};

@@ -40,7 +40,12 @@ bool is_impaired(const UplinkStatus& uplink) {
 
 GatewayShard::GatewayShard(GatewayCore& core, std::size_t shard_index, GatewayIo& io, BufferPool& pool,
                            GatewayTracer* tracer, std::uint64_t seed, Timestamp now)
-    : context_{.core = core, .io = io, .pool = pool, .tracer = tracer, .random = std::mt19937_64(seed)},
+    : context_{.core = core,
+               .io = io,
+               .pool = pool,
+               .scheduler = scheduler_,
+               .tracer = tracer,
+               .random = std::mt19937_64(seed)},
       shard_index_(shard_index),
       scheduler_(core.get_uplink(), shard_index),
       batch_buffer_(kBatchBufferSize),

@@ -18,6 +18,7 @@ struct ShardContext {
   GatewayCore& core;
   GatewayIo& io;
   BufferPool& pool;
+  const FlowScheduler& scheduler;
   GatewayTracer* tracer = nullptr;
   std::mt19937_64 random;
   Encoder encoder;

@@ -20,6 +20,8 @@ constexpr double kNearOverloadFraction = 0.7;
 constexpr Duration kMaxJitterOfUntestedEstimate = 400us;
 /// A path under this multiple of the share cannot make up for time in which the flow did not send.
 constexpr double kMaxSlowPathRatio = 1.6;
+/// A fair share over this multiple of the service rate stems from mean demands that omit many flows' large frames.
+constexpr double kMaxSteadyShareRatio = 1.5;
 /// A dropped tick breaks no reference, so it needs a grant only if no other tick follows it within this time.
 constexpr Duration kRefreshDelay = 100ms;
 /// The same while the encoder repays a keyframe, when another one would cause the next drops.
@@ -61,6 +63,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
     : context_(context),
       desktop_(desktop),
       connection_(connection),
+      flow_id_(context.stream_flow_ids.at(desktop.get_id())),
       next_frame_index_(request.first_frame_index),
       current_frame_index_(request.first_frame_index),
       current_enqueue_time_(now),
@@ -126,6 +129,7 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
     return true;
   }
   const WireBytes size = connection_.get_path().estimate_frame_size(frame.get_body_size());
+  if (descriptor.is_keyframe()) keyframe_timing_.record_keyframe(size, now);
   const bool is_granted = encoder_.record_frame(frame, size, queue_.continues_answer(descriptor));
   if (is_granted) keyframe_monitor_.record_granted_frame(descriptor.index);
   if (is_granted && repeats_resume) {
@@ -185,6 +189,7 @@ Timestamp VideoFlow::advance_flow(Timestamp now) {
   }
   const WireBytes backlog = get_started_size() + queue_.get_size();
   const Duration queue_delay = backlog.count > 0 ? backlog / std::min(get_frame_service_rate(), get_rate_limit()) : 0ns;
+  is_planned_request_due_ = keyframe_timing_.has_recent_keyframe(now) ? decide_planned_request(now) : std::nullopt;
   const Timestamp grant_time = get_grant_time();
   // The flow's own weight must not yet count in the forecast.
   const auto forecast = now >= grant_time ? std::optional(get_forecast(now)) : std::nullopt;
@@ -329,6 +334,7 @@ bool VideoFlow::needs_grant() const {
 
 Timestamp VideoFlow::get_grant_time() const {
   if (is_path_stalled_) return kNever;
+  if (is_planned_request_due_) return *is_planned_request_due_ ? encoder_.get_grant_time() : kNever;
   Timestamp request_time = is_settled() ? refresh_time_ : kNever;
   if (needs_grant()) request_time = Timestamp::min();
   if (request_time == kNever || queue_.has_unfinished_answer(!connection_.get_path().can_start_frame())) return kNever;
@@ -350,7 +356,36 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
           .is_uplink_limited = path_rate > rate,
           .is_overloaded = encoder_.get_unsolicited_rate() > rate,
           .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now),
-          .answer_time = now + encoder_.get_admission().get_answer_delay_bound()};
+          .answer_time = now + encoder_.get_admission().get_answer_delay_bound(),
+          .plan = keyframe_timing_.has_recent_keyframe(now) ? find_plan(now) : std::nullopt};
+}
+
+WireRate VideoFlow::get_planned_rate() const {
+  // The service rate is too low while flows under their shares send frames, and the fair share reacts slowly.
+  const WireRate service_rate = get_frame_service_rate();
+  const WireRate share = get_frame_share();
+  const WireRate rate = share > service_rate * kMaxSteadyShareRatio ? service_rate : (service_rate + share) / 2;
+  return connection_.get_path().subtract_bulk_reserve(std::min(rate, get_rate_limit()));
+}
+
+std::optional<ServicePlan> VideoFlow::find_plan(Timestamp now) const {
+  const WireRate rate = get_planned_rate();
+  if (!keyframe_timing_.has_large_keyframes(rate, now) || queue_.has_several_chains()) return std::nullopt;
+  const KeyframeAdmission& admission = encoder_.get_admission();
+  const bool is_rejected = !connection_.get_path().can_start_frame() &&
+                           context_.scheduler.has_rejected_frame(flow_id_, queue_.get_started_deadline());
+  const bool is_storm = encoder_.get_unsolicited_rate() > rate && admission.predict_keyframe_time(now) != kNever;
+  // A lone keyframe is worth replacing only by a smaller one.
+  if (!is_storm && !(is_rejected && admission.obeys_budgets())) return std::nullopt;
+  const std::optional<WireBytes> credit = context_.scheduler.find_credit(flow_id_, now + kMaxSendBudget);
+  return credit ? std::optional(ServicePlan{rate, *credit, is_rejected}) : std::nullopt;
+}
+
+std::optional<bool> VideoFlow::decide_planned_request(Timestamp now) const {
+  if (!find_plan(now)) return std::nullopt;
+  const ServiceForecast forecast = get_forecast(now);
+  return (needs_grant() || !queue_.find_useful_backlog(forecast).is_complete) &&
+         keyframe_timing_.is_request_due(queue_, encoder_.get_admission(), forecast, get_send_budget());
 }
 
 bool VideoFlow::is_waiting_for_desktop() const {
@@ -385,7 +420,6 @@ PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
 
 void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestamp now) const {
   constexpr Duration kPathBurstDuration = 4ms;
-  constexpr Duration kForecastError = 25ms;
   const SharedUplink& uplink = context_.core.get_uplink();
   const PathStatus& path = connection_.get_path().get_status();
   const WireRate share = uplink.get_fair_share(state.weight);
@@ -395,14 +429,15 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
   state.ingest_delay = ingest_delay_ - min_ingest_delay_ + batching_.get_frame_delay();
   if (!encoder_.is_unresponsive()) state.batch_delay = batching_.get_frame_delay();
   state.enqueue_time = current_enqueue_time_;
+  if (state.backlog >= kMinCountedBacklog && !connection_.get_path().can_start_frame()) {
+    const WireRate rate = get_planned_rate();
+    state.frame = {started_size, queue_.get_started_deadline(), rate, keyframe_timing_.has_large_keyframes(rate, now)};
+  }
   if (path.drain_rate < std::min(uplink.get_service_rate(state.weight), storm_share * 2) * kMaxSlowPathRatio) {
     state.flow_class = FlowClass::path_limited;
     state.is_path_under_share = path.pacing_rate < share;
-  } else if (const WireRate frame_share = encoder_.subtract_messages(share);
-             encoder_.get_offered_rate() > frame_share) {
+  } else if (encoder_.get_offered_rate() > encoder_.subtract_messages(share)) {
     state.flow_class = FlowClass::overloaded;
-    state.is_speculative = !connection_.get_path().can_start_frame() &&
-                           now + started_size / frame_share - kForecastError > queue_.get_started_deadline();
   } else if (uplink.is_overloaded() && encoder_.is_light(storm_share)) {
     state.flow_class = FlowClass::light;
   }

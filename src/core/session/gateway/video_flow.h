@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/scheduler/keyframe_timing.h"
 #include "core/session/gateway/bottleneck.h"
 #include "core/session/gateway/encoder_control.h"
 #include "core/session/gateway/flow_batching.h"
@@ -81,6 +82,11 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void report_losses(Timestamp now);
   void set_backlogged_weight(std::uint32_t weight);
   [[nodiscard]] ServiceForecast get_forecast(Timestamp now) const;
+  /// Returns the rate that the flow can expect until a frame's deadline.
+  [[nodiscard]] WireRate get_planned_rate() const;
+  [[nodiscard]] std::optional<ServicePlan> find_plan(Timestamp now) const;
+  /// Returns whether to ask for a keyframe now, or nothing if the flow has no ServicePlan.
+  [[nodiscard]] std::optional<bool> decide_planned_request(Timestamp now) const;
   /// See FlowControl::stall_budget.
   [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
   [[nodiscard]] Duration get_debt_delay() const;
@@ -106,12 +112,15 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   ShardContext& context_;
   PeerStream& desktop_;
   ClientConnection& connection_;
+  FlowId flow_id_;
   FrameIndex next_frame_index_;
   FrameIndex current_frame_index_;
   FrameIndex newest_keyframe_index_ = 0;
   bool is_newest_frame_missing_ = false;  // The desktop lost it.
   bool is_path_stalled_ = false;          // As of the last advance_flow. The flow then claims no share and no grants.
   Timestamp refresh_time_ = kNever;       // When a change that the encoder has dropped needs a grant.
+  KeyframeTiming keyframe_timing_;
+  std::optional<bool> is_planned_request_due_;  // As of the last advance_flow; see decide_planned_request.
   KeyframeSizeMonitor keyframe_monitor_;
   std::optional<FrameIndex> oversized_index_;
   Timestamp current_enqueue_time_;

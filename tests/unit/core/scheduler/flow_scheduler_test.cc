@@ -16,7 +16,7 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     WireBytes backlog;
     WireBytes sent;
     FlowClass flow_class = FlowClass::normal;
-    bool is_speculative = false;
+    StartedFrame frame;
     Duration ingest_delay{};
   };
 
@@ -38,10 +38,10 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     schedulers_[flow.shard_index].update_flow(flow_id,
                                               {.activity = flow.backlog.count > 0 ? activity : FlowActivity::idle,
                                                .flow_class = flow.flow_class,
-                                               .is_speculative = flow.is_speculative,
                                                .weight = flow.weight,
                                                .backlog = flow.backlog,
-                                               .ingest_delay = flow.ingest_delay});
+                                               .ingest_delay = flow.ingest_delay,
+                                               .frame = flow.frame});
   }
 
   void run_for(Duration duration) {
@@ -152,13 +152,13 @@ TEST_P(FlowSchedulerTest, KeepsDebtWhileSocketsAreReadAfterStall) {
   EXPECT_NEAR(to_milliseconds(uplink_.get_status().debt / uplink_.get_pacing_rate()), 40, 2);
 }
 
-TEST_P(FlowSchedulerTest, SpeculativeFrameLeavesCreditForTheNextFrame) {
+TEST_P(FlowSchedulerTest, RejectedFrameLeavesCreditForTheNextFrame) {
   for (int index = 0; index < 10; ++index) add_flow(1);
-  flows_[0].is_speculative = true;
+  flows_[0].frame = {WireBytes{10'000'000}, now_ + 230ms, WireRate::from_mbps(96)};
   run_for(50ms);
   EXPECT_NEAR(flows_[1].sent.count - flows_[0].sent.count, 72'000, 32'000);
   const WireBytes deficit = flows_[1].sent - flows_[0].sent;
-  flows_[0].is_speculative = false;
+  flows_[0].frame = {};
   run_for(50ms);
   EXPECT_NEAR(flows_[0].sent.count - flows_[1].sent.count, deficit.count, 32'000);
 }

@@ -51,6 +51,20 @@ TEST_F(FrameQueueTest, ShedsAtTailAndKeepsDraining) {
   EXPECT_THAT(pop_frames(), ElementsAre(0, 1));
 }
 
+TEST_F(FrameQueueTest, PlannedKeyframeReplacesUsefulFramesOnlyIfItCanFinish) {
+  forecast_.plan = {.rate = forecast_.rate};
+  push_frame(20'000, 0);
+  push_frame(20'000, 1);
+  push_frame(280'000, 0);
+  EXPECT_THAT(discards_, IsEmpty());
+  EXPECT_EQ(queue_.find_useful_backlog(forecast_).size, WireBytes{40'000});
+  push_frame(280'000, 0);
+  EXPECT_THAT(discards_, ElementsAre(Pair(2, LossReason::superseded)));
+  forecast_.plan->credit = {50'000};
+  push_frame(280'000, 0);
+  EXPECT_THAT(pop_frames(), ElementsAre(4));
+}
+
 TEST_F(FrameQueueTest, KeyframeSupersedesLongQueue) {
   push_frame(90'000, 0);
   push_frame(90'000, 1);

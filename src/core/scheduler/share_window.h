@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/base/units.h"
+#include "core/scheduler/virtual_time.h"
+
+namespace vuora {
+
+/// Limits of a flow's lead, which is its service minus that of the mean backlogged flow.
+struct LeadRange {
+  VirtualTime min = -kNoTag;
+  VirtualTime max = kNoTag;
+};
+
+/// Returns the service that `share`, which is per unit of weight, gives in `duration`.
+[[nodiscard]] inline VirtualTime compute_service(WireRate share, Duration duration) {
+  return share.bytes_per_second * to_seconds(duration);
+}
+
+/// Records a backlogged flow's lead over the last second. The error of a one-second share is the change of the lead
+/// across that second, so the record gives the leads that keep every such window within its tolerance.
+class ShareWindow {
+ public:
+  static constexpr Duration kStep = 5ms;
+
+  /// Windows that start before `now` set no limit.
+  ShareWindow(VirtualTime lead, Timestamp now);
+
+  void record_lead(VirtualTime lead, Timestamp now);
+  /// Returns the leads that the flow may have `delay` after the last record. `share` is per unit of weight.
+  [[nodiscard]] LeadRange compute_range(WireRate share, Duration delay = {}) const;
+
+ private:
+  static constexpr std::int64_t kStepCount = 1s / kStep;
+
+  [[nodiscard]] VirtualTime get_lead(std::int64_t step) const {
+    return leads_[static_cast<std::size_t>(std::min(step, step_)) % leads_.size()];
+  }
+
+  std::int64_t first_step_;
+  std::int64_t step_;
+  std::array<VirtualTime, kStepCount + 1> leads_{};
+};
+
+}  // namespace vuora
