@@ -48,3 +48,20 @@ The constants were chosen on the same eight, so there is no held-out figure.
 | **0.9%; 1.01; 250 µs** | 4.9 5.4 3.8 4.4 13.6 5.7 4.1 5.8 | 4 | 4.1 |
 
 **The target is still missed in half of them,** and the test passes by 0.1 ms. The fifth case was not traced.
+
+## Paths that hide the queue
+
+A probe passed the capacity by 8% and built 16 ms of queue before it ended. The median path had reported that queue for 0.5 s, but
+the tenth percentile stayed at 0: two of 18 paths had taken the earlier queues for jitter. For the same reason, drains ended with
+10 ms still queued. Under a limit, the uplink is known to be a bottleneck, so the foreign delay of three in four networks now counts too.
+
+The next probe also crossed a range that the drain had already measured, so a busy link's delivered rate now narrows it. And a range of
+8% went unprobed, which left 87.6% of the uplink in use where 90% is promised. The limit is now derived from that figure: 5%.
+
+| 32 seeds of the halved uplink, on which I tuned | Rate outside 45 to 53 Mbps | Light p99: median; worst, ms | Fault seed 2000097018553 |
+| --- | --- | --- | --- |
+| Tenth percentile alone | 3, up to 55.3 | 6.2; 27.6 | Passes; 2 of 48 other values of `seed` fail |
+| Any foreign delay | 1, at 53.1 | 5.1; 22.7 | Fails: a burst ends a probe early |
+| Over 3 ms of it, and the range of 5% | 4, up to 53.6 | 7.3; 21.5 | Passes; 0 of 48 |
+| And a drain narrows the range | 0, at most 50.8 | 5.9; 21.5 | Passes; 0 of 48 |
+| **The same, over 1.5 ms** | 0, at most 50.8 | 5.5; 22.0 | Passes; 0 of 32 |

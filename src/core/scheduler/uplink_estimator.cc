@@ -19,6 +19,7 @@ constexpr double kMinUplinkFraction = 0.04;
 /// The common delay and loss that start a limit, and those that show that a probe has passed the capacity.
 constexpr Duration kEntryQueueDelay = 3ms;
 constexpr Duration kProbeQueueDelay = 250us;
+constexpr Duration kProbeForeignQueueDelay = 1500us;
 constexpr double kEntryLossFraction = 0.02;
 constexpr double kProbeLossFraction = 0.005;
 /// No probe causes this multiple of the entry values, so the capacity has fallen.
@@ -52,7 +53,7 @@ constexpr double kFastGrowthRate = 2;
 /// A fast probe only brackets the capacity. The next one crosses that range in this time, which narrows it to a third.
 constexpr Duration kRangeProbeDuration = 1s;
 /// A narrower range still uses 90% of the uplink, and is not worth the longer queue that ends such a probe.
-constexpr double kMinRangeRatio = 1.08;
+constexpr double kMinRangeRatio = kProbeStartFraction * kProbeEndFraction / 0.9;
 /// After this time the limit grows even if too little is offered to test it.
 constexpr Duration kSlowProbeDuration = 3s;
 
@@ -65,7 +66,12 @@ constexpr double kIgnoredDecayRate = 0.2;
 
 }  // namespace
 
-void UplinkEstimator::update_limit(const UplinkObservation& observation, Duration interval, Timestamp now) {
+void UplinkEstimator::update_limit(UplinkObservation observation, Duration interval, Timestamp now) {
+  // Some paths take the uplink's earlier queues for jitter, and then report none. Under a limit, most paths suffice.
+  CommonImpairment& common = observation.common;
+  if (state_ != State::unlimited && common.foreign_queue_delay > kProbeForeignQueueDelay) {
+    common.queue_delay = std::max(common.queue_delay, common.foreign_queue_delay);
+  }
   mean_carried_rate_ =
       mean_carried_rate_ + (compute_carried_rate(observation) - mean_carried_rate_) * kObservationWeight;
   mean_loss_fraction_ += (observation.loss_fraction - mean_loss_fraction_) * kObservationWeight;
@@ -74,7 +80,6 @@ void UplinkEstimator::update_limit(const UplinkObservation& observation, Duratio
     continue_draining(observation, now);
     return;
   }
-  const CommonImpairment& common = observation.common;
   const double decay = std::exp(-kIgnoredDecayRate * to_seconds(interval));
   if (common.queue_delay < ignored_delay_) {
     // Under a limit, the ignored delay may have been the rest of the uplink's queue.
@@ -154,6 +159,8 @@ void UplinkEstimator::continue_draining(const UplinkObservation& observation, Ti
     drain_.sample_count += elapsed == 0ns ? kObservationWeight : 1;
     const double weight = elapsed == 0ns ? 0 : std::max(1 / drain_.sample_count, kObservationWeight);
     capacity_ = capacity_ + (compute_carried_rate(observation) - capacity_) * weight;
+    // A busy link delivers its capacity, which narrows the range that the next probe would cross.
+    if (elapsed > 0ns) drain_.max_capacity = (drain_.max_capacity + capacity_) / 2;
   }
   const double fraction = kProbeStartFraction - (to_seconds(queue_delay) / to_seconds(kUplinkDrainDuration));
   limit_ = std::min(capacity_ * std::max(fraction, kMinDrainFraction), max_rate_);

@@ -20,7 +20,7 @@ class UplinkEstimator {
   explicit UplinkEstimator(WireRate max_rate) : max_rate_(max_rate), limit_(max_rate) {}
 
   /// Call it about every 50 ms. `interval` is the time since the previous call.
-  void update_limit(const UplinkObservation& observation, Duration interval, Timestamp now);
+  void update_limit(UplinkObservation observation, Duration interval, Timestamp now);
   [[nodiscard]] WireRate get_limit() const { return limit_; }
   /// Returns how often a lower limit has removed delay or loss, which the paths must then not blame on their links.
   [[nodiscard]] std::uint32_t get_drain_count() const { return drain_count_; }
