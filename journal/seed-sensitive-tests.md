@@ -55,5 +55,9 @@ It changes when standbys connect, and the simulator now answers a SYN during a p
 
 The first row grew, mostly by bursts of 5.0 to 5.7 ms and shares just outside 10%. The second does not confirm a change.
 
-`experiments/whole_frames.patch` breaks `picture_age` in seed 2000000000019, with 2.18 s. Twelve other values of its `seed` pass on both
-builds, with an oldest picture of 1.72 s, except one of 1.89 s with the patch. So that is not shown to be an old bug, and the patch waits.
+## Seed 2000000000019
+
+With whole-frame scheduling it broke `picture_age`, with 2.18 s against the usual 1.72. The route's delay rises by 235 ms, and the client
+takes 1.7 s to accept that. One session of 179, with an estimate of 0.46 Mbps, then stayed late for another 0.45 s behind 170 ms of its
+own frames. Its encoder was at its lowest rate, so no target drained that queue, and frames that are late but decodable asked for no
+recovery. A frozen picture behind a standing queue now gets a recovery frame, which replaces the queue: 1.73 s.

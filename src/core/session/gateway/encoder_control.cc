@@ -115,14 +115,15 @@ Duration EncoderControl::compute_overdue_time() const {
   return overdue_time > 0ns && !is_unresponsive() ? overdue_time : 0ns;
 }
 
-bool EncoderControl::needs_grant() const {
+bool EncoderControl::needs_grant(bool has_standing_queue) const {
   // The loss report precedes the client's verdict by up to the frame's deadline.
   if (connection_.get_path().get_status().newest_incomplete_index >= newest_recovery_index_) return true;
   // Frames that are only late keep the decoder's references, so the first one that is on time ends the freeze.
+  // None is on time behind a standing queue, which an encoder at its lowest rate may not drain.
   const ClientStatus& client = connection_.get_client_status();
   const bool is_decoding =
       connection_.is_epoch_confirmed() && client.last_decoded_index > client.last_undecodable_index;
-  return !is_decoding && is_picture_frozen() &&
+  return (!is_decoding || has_standing_queue) && is_picture_frozen() &&
          freeze_monitor_.get_reception_time() >= grant_time_ + kFrozenGrantInterval;
 }
 

@@ -35,7 +35,9 @@ class EncoderControl {
   [[nodiscard]] PayloadRate get_rate_target() const { return convert_to_payload_rate(target_rate_); }
 
   /// Returns whether the picture needs a recovery frame, although the client has not asked for one.
-  [[nodiscard]] bool needs_grant() const;
+  /// `has_standing_queue` is whether the flow's frames wait long in the gateway.
+  [[nodiscard]] bool needs_grant(bool has_standing_queue) const;
+  [[nodiscard]] bool is_picture_frozen() const { return compute_overdue_time() > 0ns; }
   /// Returns a grant if one is due. Call it at get_grant_time for as long as the flow needs recovery.
   [[nodiscard]] std::optional<KeyframeGrant> poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
                                                         Duration send_budget);
@@ -58,7 +60,6 @@ class EncoderControl {
  private:
   /// Returns for how long a recovery has been overdue, or 0 if it is not or the encoder is unresponsive.
   [[nodiscard]] Duration compute_overdue_time() const;
-  [[nodiscard]] bool is_picture_frozen() const { return compute_overdue_time() > 0ns; }
   [[nodiscard]] PayloadRate convert_to_payload_rate(WireRate rate) const;
 
   ShardContext& context_;

@@ -32,6 +32,8 @@ constexpr Duration kFrameCreditDuration = 50ms;
 constexpr WireBytes kMinFrameCredit{64'000};
 /// The scheduler's credit for a blocked flow covers a request of this duration.
 constexpr Duration kMaxRequestDelay = 25ms;
+/// Longer than the deltas behind a recovery frame wait for it.
+constexpr Duration kStandingQueueDelay = 100ms;
 constexpr Duration kLimitingQueueDelay = 60ms;
 constexpr Duration kLimitingClientSilence = 500ms;
 /// The cursor follows the link's estimate for this long after a frame has waited for kLimitingQueueDelay.
@@ -136,6 +138,8 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
     // The epoch has shown no keyframe yet, and behind the previous one's deltas this one could be late too.
     queue_.discard_frames(LossReason::superseded, now);
     abandon_started_frame(current_frame_index_, LossReason::superseded, now);
+  } else if (is_granted && has_standing_queue_ && encoder_.is_picture_frozen()) {
+    queue_.discard_frames(LossReason::superseded, now);
   } else if (descriptor.is_keyframe() && oversized_index_ == current_frame_index_) {
     abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
   }
@@ -233,6 +237,7 @@ void VideoFlow::start_frame(Frame frame, Timestamp now) {
   PathSender& path = connection_.get_path();
   keyframe_monitor_.record_start(frame, path, now);
   current_enqueue_time_ = frame.enqueue_time;
+  has_standing_queue_ = !queue_.is_empty() && now - frame.enqueue_time > kStandingQueueDelay;
   current_capture_time_ = frame.descriptor.capture_time;
   path.start_frame(std::move(frame), std::min(get_frame_share(), max_rate_), now);
 }
@@ -328,7 +333,7 @@ bool VideoFlow::needs_grant() const {
   // A static screen sends no later frame that would replace a lost or late one.
   const bool is_picture_stale = (is_newest_frame_missing_ && is_settled()) ||
                                 (client.newest_late_index && *client.newest_late_index + 1 >= next_frame_index_);
-  return queue_.needs_recovery() || encoder_.needs_grant() || is_picture_stale ||
+  return queue_.needs_recovery() || encoder_.needs_grant(has_standing_queue_) || is_picture_stale ||
          (!client.last_decoded_index && client.next_frame_index > newest_keyframe_index_);
 }
 

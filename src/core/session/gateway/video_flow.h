@@ -118,6 +118,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   FrameIndex newest_keyframe_index_ = 0;
   bool is_newest_frame_missing_ = false;  // The desktop lost it.
   bool is_path_stalled_ = false;          // As of the last advance_flow. The flow then claims no share and no grants.
+  bool has_standing_queue_ = false;       // The current frame waited long for its start, and had others behind it.
   Timestamp refresh_time_ = kNever;       // When a change that the encoder has dropped needs a grant.
   KeyframeTiming keyframe_timing_;
   std::optional<bool> is_planned_request_due_;  // As of the last advance_flow; see decide_planned_request.
