@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <queue>
+#include <span>
+#include <utility>
 
 #include "lab/check/pacing_periods.h"
 #include "lab/check/promise_limits.h"
@@ -32,10 +34,45 @@ class BurstMeter {
   WireRate rate_;
 };
 
-/// Returns when a tunnel's use can have been recorded that added to a burst. A flow near its rate drains one slowly.
-Interval find_burst_period(Duration end_time, Duration burst) {
-  return {end_time - burst - promise::kShareWindow, end_time + 1ns};
-}
+/// Meters all traffic, and that over UDP alone. A tunnelled datagram has the time at which its client read it.
+class WireMeter {
+ public:
+  struct Level {
+    Duration burst{};
+    Duration udp_burst{};
+
+    [[nodiscard]] bool is_caused_by_tunnel() const { return udp_burst <= promise::kMaxBurst; }
+  };
+
+  /// `tunnel_uses` is sorted by time. Only the rows of `gateway` count.
+  WireMeter(std::span<const TunnelUseRow> tunnel_uses, GatewayId gateway)
+      : tunnel_uses_(tunnel_uses), gateway_(gateway) {}
+
+  Level add_arrival(Duration time, double bytes, WireRate rate, double allowance) {
+    return {all_meter_.add_arrival(time, bytes, rate, allowance),
+            udp_meter_.add_arrival(time, bytes - take_tunnelled_bytes(time, bytes), rate, allowance)};
+  }
+  void reset_levels() { all_meter_ = udp_meter_ = {}; }
+
+ private:
+  double take_tunnelled_bytes(Duration time, double max_bytes) {
+    if (std::exchange(time_, time) != time) tunnelled_bytes_ = 0;
+    for (; !tunnel_uses_.empty() && tunnel_uses_.front().time <= time; tunnel_uses_ = tunnel_uses_.subspan(1)) {
+      const TunnelUseRow& row = tunnel_uses_.front();
+      if (row.time == time && row.gateway == gateway_) tunnelled_bytes_ += row.read_wire_bytes;
+    }
+    const double bytes = std::min(tunnelled_bytes_, max_bytes);
+    tunnelled_bytes_ -= bytes;
+    return bytes;
+  }
+
+  std::span<const TunnelUseRow> tunnel_uses_;  // Those after `time_`.
+  GatewayId gateway_;
+  Duration time_{};
+  double tunnelled_bytes_ = 0;  // Read at `time_`, and not yet matched with an arrival.
+  BurstMeter all_meter_;
+  BurstMeter udp_meter_;
+};
 
 /// TCP merges the timestamps of the tunnelled datagrams that an overloaded relay has not read.
 bool may_have_wrong_timestamp(const RigHealth& rig, const SessionRecords& session, const WireRow& row) {
@@ -47,20 +84,20 @@ void check_pacing_rate(const CheckContext& context, const SessionRecords& sessio
                        ClauseResult& result) {
   const IntervalSet exempt_periods = context.get_exemptions(session).find_intervals(Clause::pacing_rate);
   const LinkHistory& link = context.run.get_group(session).link;
-  BurstMeter meter;
+  WireMeter meter(session.tunnel_uses, gateway);
   for (const WireRow& row : session.wire) {
     if (row.gateway != gateway) continue;
     if (exempt_periods.contains(row.time)) {
       ++result.exempt_count;
-      meter = {};
+      meter.reset_levels();
       continue;
     }
     const WireRate capacity = link.get_settings(row.time).capacity;
-    const Duration burst =
+    const WireMeter::Level level =
         meter.add_arrival(row.time, row.wire_bytes, capacity * promise::kMaxPacingGain, promise::kMaxDatagramWireBytes);
+    const Duration burst = level.burst;
     result.judge_wire_case(
-        burst <= promise::kMaxBurst,
-        [&] { return session.has_used_tunnel(gateway, find_burst_period(row.time, burst)); },
+        burst <= promise::kMaxBurst, [&] { return level.is_caused_by_tunnel(); },
         [&] { return may_have_wrong_timestamp(context.rig, session, row); },
         [&] {
           return fmt::format(
@@ -79,7 +116,7 @@ Duration check_flow_bursts(const CheckContext& context, const SessionRecords& se
   std::ranges::sort(periods, {}, [](const PacingPeriod& period) { return period.interval.begin; });
   auto next_period = periods.begin();
   std::priority_queue<PacingPeriod> started_periods;
-  BurstMeter meter;
+  WireMeter meter(session.tunnel_uses, gateway);
   Duration max_burst{};
   for (const WireRow& row : session.wire) {
     if (row.gateway != gateway) continue;
@@ -93,11 +130,11 @@ Duration check_flow_bursts(const CheckContext& context, const SessionRecords& se
       continue;
     }
     const WireRate rate = std::max(started_periods.top().rate, WireRate{1});
-    const Duration burst = meter.add_arrival(row.time, row.wire_bytes, rate, promise::kMaxDatagramWireBytes);
+    const WireMeter::Level level = meter.add_arrival(row.time, row.wire_bytes, rate, promise::kMaxDatagramWireBytes);
+    const Duration burst = level.burst;
     max_burst = std::max(max_burst, burst);
     result.judge_wire_case(
-        burst <= promise::kMaxBurst,
-        [&] { return session.has_used_tunnel(gateway, find_burst_period(row.time, burst)); },
+        burst <= promise::kMaxBurst, [&] { return level.is_caused_by_tunnel(); },
         [&] { return may_have_wrong_timestamp(context.rig, session, row); },
         [&] {
           return fmt::format("{} got a burst of {:.2f} ms at its pacing rate of {:.2f} Mbps, ending at {:.6f} s",
@@ -109,21 +146,17 @@ Duration check_flow_bursts(const CheckContext& context, const SessionRecords& se
 }
 
 Duration check_uplink_bursts(const RunRecords& run, const RigHealth& rig, GatewayId gateway, ClauseResult& result) {
-  BurstMeter meter;
+  WireMeter meter(run.gateways[gateway].tunnel_uses, gateway);
   Duration max_burst{};
   std::int64_t previous_bytes = 0;
   for (const WireSample& sample : run.gateways[gateway].wire) {
     const auto bytes = static_cast<double>(sample.cumulative_bytes - previous_bytes);
     previous_bytes = sample.cumulative_bytes;
-    const Duration burst = meter.add_arrival(sample.time, bytes, run.get_uplink_rate(), 0);
+    const WireMeter::Level level = meter.add_arrival(sample.time, bytes, run.get_uplink_rate(), 0);
+    const Duration burst = level.burst;
     max_burst = std::max(max_burst, burst);
     result.judge_wire_case(
-        burst <= promise::kMaxBurst,
-        [&] {
-          return !select_rows(run.gateways[gateway].tunnel_uses, find_burst_period(sample.time, burst),
-                              &TunnelUseRow::time)
-                      .empty();
-        },
+        burst <= promise::kMaxBurst, [&] { return level.is_caused_by_tunnel(); },
         [&] { return rig.is_relay_disturbed(gateway, {sample.time, sample.time}); },
         [&] {
           return fmt::format("gateway {} sent a burst of {:.2f} ms of its uplink, ending at {:.6f} s", gateway,

@@ -155,6 +155,14 @@ void export_host_load(const ExportContext& context) {
   });
 }
 
+void export_host_time(const ExportContext& context) {
+  context.visit_rows<HostTimeRow>([&](const HostTimeRow& row) {
+    context.printer.add_row({row.host_index, to_cell(row.start_time), to_cell(row.end_time), row.user_s, row.kernel_s,
+                             row.disk_wait_s, row.steal_s, row.idle_s, row.sent_bytes, row.received_bytes,
+                             row.sent_packets, row.received_packets, row.dropped_packets});
+  });
+}
+
 void export_session_hosts(const ExportContext& context) {
   context.visit_rows<SessionHostRow>(
       [&](const SessionHostRow& row) { context.printer.add_row({row.session_id, row.host_index, row.process_index}); });
@@ -228,6 +236,9 @@ constexpr auto kExportDefinitions = std::to_array<ExportDefinition>({
      "gateway,time_ns,pacing_mbps,share_per_weight_mbps,offered_mbps,debt_bytes,forgiven_bytes,sent_bytes"},
     {"rig_delays", export_rig_delays, "role,index,time_ns,lateness_ns,overflow_count"},
     {"host_load", export_host_load, "host,start_ns,end_ns,idle_percent,steal_percent"},
+    {"host_time", export_host_time,
+     "host,start_ns,end_ns,user_s,kernel_s,disk_wait_s,steal_s,idle_s,sent_bytes,received_bytes,sent_packets,"
+     "received_packets,dropped_packets"},
     {"session_hosts", export_session_hosts, "session_id,host,process"},
     {"gateway_hosts", export_gateway_hosts, "gateway,host"},
     {"channels", export_reliable_channels, "session_id,direction,stream_id,stage,time_ns,byte_count,corrupt"},

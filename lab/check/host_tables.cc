@@ -16,12 +16,13 @@ struct HostTotals {
   std::int64_t received_bytes = 0;
   std::int64_t sent_packets = 0;
   std::int64_t received_packets = 0;
+  std::int64_t dropped_packets = 0;
   Duration max_lateness{};
 
   void add_row(const HostTimeRow& row) {
-    merge_value(*this,
-                {to_seconds(row.end_time - row.start_time), row.user_s, row.kernel_s, row.disk_wait_s, row.steal_s,
-                 row.idle_s, row.sent_bytes, row.received_bytes, row.sent_packets, row.received_packets});
+    merge_value(*this, {to_seconds(row.end_time - row.start_time), row.user_s, row.kernel_s, row.disk_wait_s,
+                        row.steal_s, row.idle_s, row.sent_bytes, row.received_bytes, row.sent_packets,
+                        row.received_packets, row.dropped_packets});
   }
   [[nodiscard]] std::optional<double> compute_share(double part_s) const {
     return compute_percent(part_s, user_s + kernel_s + disk_wait_s + steal_s + idle_s);
@@ -39,6 +40,7 @@ void add_host_row(ResultTable& table, const std::string& name, const HostTotals&
                  {"received_mbps", compute_mbps(totals.received_bytes, totals.seconds)},
                  {"sent_kpps", compute_ratio(totals.sent_packets, totals.seconds, 1e-3)},
                  {"received_kpps", compute_ratio(totals.received_packets, totals.seconds, 1e-3)},
+                 {"dropped_kpps", compute_ratio(totals.dropped_packets, totals.seconds, 1e-3)},
                  {"max_rig_lateness_ms", to_milliseconds(totals.max_lateness)}});
 }
 

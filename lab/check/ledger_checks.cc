@@ -12,6 +12,11 @@ namespace {
 /// The kernel's limits for one segmented datagram, which is one message of a send call.
 constexpr Traffic kMaxSendMessage{64, {65'535 + (64 * 86)}};
 
+/// A gateway answers each datagram from a route that it has not validated with at most three challenges.
+constexpr Traffic kMaxChallengeTraffic{3, {3 * 109}};
+/// The most that the TCP buffers of a tunnel that carries its flow hold: 16 KB unsent, and 150 ms at 12 Mbps in flight.
+constexpr Traffic kMaxTunnelBacklog{512, {256'000}};
+
 bool is_within(Traffic traffic, Traffic limit) {
   return traffic.datagram_count <= limit.datagram_count && traffic.wire_bytes <= limit.wire_bytes;
 }
@@ -61,12 +66,27 @@ struct FlowAccount {
   Traffic before_host_loss;  // The last 100 ms of traffic before each kill that also lost the disk.
   Traffic unconfirmable;     // What the client may not have read, or not have reported.
   Traffic held_at_kill;
+  Traffic unread_in_tunnel;
   std::int64_t unsent_frame_count = 0;
 };
 
-bool may_lack_tunnelled_datagrams(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
-  return account.ledger.sent.datagram_count > account.wire.datagram_count &&
-         session.has_used_tunnel(gateway, {-kEndOfTime, kEndOfTime});
+/// Returns what the ledger has beyond the wire, if TCP can have discarded that much before the client read it.
+Traffic find_unread_tunnel_traffic(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
+  Traffic limit;
+  bool has_read_datagram = false;
+  bool may_carry_flow = false;  // Only the answer to a tunnelled challenge moves the flow there.
+  for (const TunnelUseRow& row : session.tunnel_uses) {
+    if (row.gateway != gateway) continue;
+    if (row.read_wire_bytes > 0) {
+      has_read_datagram = true;
+    } else {
+      limit += kMaxChallengeTraffic;
+      may_carry_flow = has_read_datagram;
+    }
+  }
+  if (may_carry_flow) limit = kMaxTunnelBacklog;
+  const Traffic missing = account.ledger.sent - account.wire;
+  return is_within({}, missing) && is_within(missing, limit) ? missing : Traffic{};
 }
 
 class LedgerChecker {
@@ -150,14 +170,16 @@ class LedgerChecker {
       doubts_[row.gateway].thread_count =
           std::max<std::optional<int>>(doubts_[row.gateway].thread_count, row.shard_index + 1);
     }
+    for (auto& [gateway, account] : accounts)
+      account.unread_in_tunnel = find_unread_tunnel_traffic(session, gateway, account);
     return accounts;
   }
 
   /// A failure is inconclusive if the relay's own socket overflowed, because its counts then lack datagrams.
-  void judge_against_relay(Clause clause, const SessionRecords& session, GatewayId gateway, const FlowAccount& account,
-                           bool is_satisfied, const auto& describe_failure) {
+  void judge_against_relay(Clause clause, const SessionRecords& session, GatewayId gateway, bool is_satisfied,
+                           bool is_explained_by_tunnel, const auto& describe_failure) {
     results_[clause].judge_wire_case(
-        is_satisfied, [&] { return may_lack_tunnelled_datagrams(session, gateway, account); },
+        is_satisfied, [&] { return is_explained_by_tunnel; },
         [&] { return context_.rig.has_lost_count(session, gateway); }, describe_failure);
   }
 
@@ -171,7 +193,7 @@ class LedgerChecker {
     };
     if (!is_within_doubt({})) {
       ++doubts_[gateway].session_count;
-      if (may_lack_tunnelled_datagrams(session, gateway, account)) ++doubts_[gateway].tunnelled_count;
+      if (account.unread_in_tunnel != Traffic{}) ++doubts_[gateway].tunnelled_count;
     }
     const bool is_bounded = is_within_doubt(
         {kMaxSendMessage.datagram_count * state.kill_count, kMaxSendMessage.wire_bytes * state.kill_count});
@@ -180,19 +202,22 @@ class LedgerChecker {
       ++results_[Clause::ledger_sent].exempt_count;
       return;
     }
-    judge_against_relay(Clause::ledger_sent, session, gateway, account, is_bounded && is_declared, [&] {
-      return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
-                         format_traffic(sent), format_traffic(account.wire),
-                         is_bounded ? ", and no record says that it may lack its tail" : "");
-    });
+    judge_against_relay(
+        Clause::ledger_sent, session, gateway, is_bounded && is_declared, account.unread_in_tunnel != Traffic{}, [&] {
+          return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
+                             format_traffic(sent), format_traffic(account.wire),
+                             is_bounded ? ", and no record says that it may lack its tail" : "");
+        });
   }
 
   void check_delivery(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
-    const auto judge_bound = [&](std::string_view name, Traffic traffic, std::string_view limit_name, Traffic limit) {
-      judge_against_relay(Clause::ledger_delivery, session, gateway, account, is_within(traffic, limit), [&] {
-        return fmt::format("{}: {} {}, but {} only {}", describe_flow(session, gateway), name, format_traffic(traffic),
-                           limit_name, format_traffic(limit));
-      });
+    const auto judge_bound = [&](std::string_view name, Traffic traffic, std::string_view limit_name, Traffic limit,
+                                 Traffic unobserved = {}) {
+      judge_against_relay(Clause::ledger_delivery, session, gateway, is_within(traffic, limit),
+                          is_within(traffic, limit + unobserved), [&] {
+                            return fmt::format("{}: {} {}, but {} only {}", describe_flow(session, gateway), name,
+                                               format_traffic(traffic), limit_name, format_traffic(limit));
+                          });
     };
     const Traffic forwarded = account.wire - account.relay_drops;
     const Traffic arrived = account.ledger.delivered + account.ledger.socket_overflow;
@@ -201,7 +226,7 @@ class LedgerChecker {
     judge_bound("the ledger has, as delivered or overflowed,", has_mixed_loss ? account.ledger.delivered : arrived,
                 "the relay forwarded", forwarded);
     judge_bound("the ledger has, as network_loss,", account.ledger.network_loss, "the relay dropped",
-                account.relay_drops + account.held_at_kill);
+                account.relay_drops + account.held_at_kill, account.unread_in_tunnel);
     if (!is_within(forwarded, arrived) && is_within(forwarded - account.unconfirmable, arrived)) {
       ++results_[Clause::ledger_delivery].exempt_count;
       return;

@@ -55,11 +55,6 @@ struct SessionRecords {
   std::set<GatewayId> wire_gateways;  // Those in `wire`.
 
   [[nodiscard]] bool is_judged() const { return scope == SessionScope::judged; }
-  /// Returns whether `tunnel_uses` has a row of `gateway` in `interval`.
-  [[nodiscard]] bool has_used_tunnel(GatewayId gateway, Interval interval) const {
-    return std::ranges::count(select_rows(tunnel_uses, interval, &TunnelUseRow::time), gateway,
-                              &TunnelUseRow::gateway) > 0;
-  }
   /// Returns null if the frame was never captured.
   [[nodiscard]] const CapturedRow* find_frame(std::int64_t frame_index) const;
   [[nodiscard]] std::span<const SendRow> find_sends(std::int64_t frame_index) const;

@@ -1,5 +1,6 @@
 #include "lab/direct/direct_network.h"
 
+#include "core/base/overhead.h"
 #include "endpoint/endpoint_driver.h"
 #include "lab/direct/modelled_endpoint.h"
 #include "platform/io/address.h"
@@ -127,11 +128,16 @@ void DirectNetwork::finish_endpoint() {
   if (--open_endpoint_count_ == 0) config_.handle_finish();
 }
 
-void DirectNetwork::record_tunnel_use(const PacketHeader& header, Timestamp now) {
-  Timestamp& last_time = tunnel_use_times_[{header.session_id, header.gateway}];
-  if (!tunnel_table_ || now < last_time + kTunnelUseInterval) return;
-  last_time = now;
+void DirectNetwork::record_tunnel_send(const PacketHeader& header, Timestamp now) {
+  if (!tunnel_table_) return;
   tunnel_table_->append_row({static_cast<std::uint32_t>(header.session_id), header.gateway, now - config_.start_time});
+}
+
+void DirectNetwork::record_tunnel_read(const PacketHeader& header, std::size_t size, Timestamp now) {
+  model_->record_tunnelled_datagram(header, size, now);
+  if (!tunnel_table_) return;
+  tunnel_table_->append_row({static_cast<std::uint32_t>(header.session_id), header.gateway, now - config_.start_time,
+                             static_cast<std::uint32_t>(compute_wire_size(size, IpVersion::v4).count)});
 }
 
 void DirectNetwork::route_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) {
@@ -178,8 +184,7 @@ void DirectNetwork::record_discard(const std::string& address, ByteView datagram
   if (!session_id) return;
   const PacketHeader header{.gateway = find_gateway(address), .session_id = *session_id};
   const Timestamp now = get_monotonic_time();
-  record_tunnel_use(header, now);
-  model_->record_tunnelled_datagram(header, datagram.size(), now);
+  record_tunnel_read(header, datagram.size(), now);
   model_->record_drop(header, datagram.size(), RelayDropCause::client_absent, now);
 }
 

@@ -55,7 +55,8 @@ class DirectNetwork final : private PacketRouter {
   /// After a stall of the process, delivers the overdue packets, which an endpoint's timers must not take for silence.
   void deliver_overdue_packets(Timestamp now);
   void finish_endpoint();
-  void record_tunnel_use(const PacketHeader& header, Timestamp now);
+  void record_tunnel_send(const PacketHeader& header, Timestamp now);
+  void record_tunnel_read(const PacketHeader& header, std::size_t size, Timestamp now);
 
  private:
   class Timer;
@@ -79,7 +80,6 @@ class DirectNetwork final : private PacketRouter {
   std::optional<NatSockets> sockets_;  // Only clients have UDP.
   std::optional<ArrivalLog> arrivals_;
   std::optional<TableWriter<TunnelUseRow>> tunnel_table_;
-  boost::unordered_flat_map<std::pair<SessionId, GatewayId>, Timestamp> tunnel_use_times_;
   Duration poll_interval_;
   Timestamp poll_time_;
   boost::unordered_flat_map<std::uint64_t, ModelledConnection*> connections_;

@@ -61,8 +61,7 @@ void ModelledConnection::handle_stream_message(ByteView message) {
 }
 
 void ModelledConnection::handle_tunnelled_datagram(ByteView datagram, Timestamp now) {
-  network_.get_model().record_tunnelled_datagram(header_, datagram.size(), now);
-  network_.record_tunnel_use(header_, now);
+  network_.record_tunnel_read(header_, datagram.size(), now);
   tunnelled_datagrams_.emplace_back(datagram.size(), now);
   send_record(Direction::from_gateway, Content::datagram, datagram);
 }
@@ -145,7 +144,7 @@ void ModelledConnection::deliver_to_gateway(PacketKind kind, ByteView bytes) {
       sockets.send_stream_message(handle_, body.first(first_size), body.subspan(first_size));
       break;
     case Content::datagram:
-      network_.record_tunnel_use(header_, get_monotonic_time());
+      network_.record_tunnel_send(header_, get_monotonic_time());
       sockets.send_datagram(handle_, body, /*is_tunnelled=*/true);
       break;
   }

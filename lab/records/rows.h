@@ -64,16 +64,15 @@ struct ArrivalRow {
   std::uint32_t gap_wire_bytes = 0;
 };
 
-inline constexpr Duration kTunnelUseInterval = 100ms;
-
-/// In a run without a relay, a connection tunnelled datagrams at `time` or up to kTunnelUseInterval later. Their `wire`
-/// rows have the time at which the client read them, and lack those that a reset or a kill left in a TCP buffer.
+/// In a run without a relay, a datagram that a client sent into its TCP tunnel or read from it. One that it read has a
+/// `wire` row with the same time. Those that a reset or a kill left in a TCP buffer have no row.
 struct TunnelUseRow {
   static constexpr std::string_view kTableName = "tunnel_uses";
 
   std::uint32_t session_id = 0;
   GatewayId gateway = 0;
   Duration time{};
+  std::uint32_t read_wire_bytes = 0;  // 0 if the client sent it.
 };
 
 VUORA_ENUM(RelayDropCause, uplink_queue, link_queue, random_loss, mtu, udp_blocked, partition, stale_address,
@@ -240,6 +239,7 @@ struct HostTimeRow {
   std::int64_t received_bytes = 0;
   std::int64_t sent_packets = 0;
   std::int64_t received_packets = 0;
+  std::int64_t dropped_packets = 0;  // In both directions.
 };
 
 static_assert(sizeof(CapturedRow) == 48 && sizeof(OutcomeRow) == 40 && sizeof(WireRow) == 24 &&

@@ -19,7 +19,7 @@ void read_network_counters(HostTimeRow& counters) {
   for (std::string line; std::getline(file, line);) {
     const std::size_t name_end = line.find(':');
     if (name_end == std::string::npos || line.substr(0, name_end).ends_with(" lo")) continue;
-    std::array<std::int64_t, 10> values{};
+    std::array<std::int64_t, 12> values{};
     std::istringstream fields(line.substr(name_end + 1));
     for (std::int64_t& value : values) fields >> value;
     // A tunnel's bytes also cross the device below it, so only the highest counters count.
@@ -27,6 +27,7 @@ void read_network_counters(HostTimeRow& counters) {
     counters.received_packets = std::max(counters.received_packets, values[1]);
     counters.sent_bytes = std::max(counters.sent_bytes, values[8]);
     counters.sent_packets = std::max(counters.sent_packets, values[9]);
+    counters.dropped_packets += values[3] + values[11];
   }
 }
 
@@ -53,7 +54,8 @@ void HostLoadMonitor::sample_load(Duration scenario_time) {
                         .sent_bytes = counters_.sent_bytes - previous.sent_bytes,
                         .received_bytes = counters_.received_bytes - previous.received_bytes,
                         .sent_packets = counters_.sent_packets - previous.sent_packets,
-                        .received_packets = counters_.received_packets - previous.received_packets};
+                        .received_packets = counters_.received_packets - previous.received_packets,
+                        .dropped_packets = counters_.dropped_packets - previous.dropped_packets};
   time_table_.append_row(row);
   const double busy_s = row.user_s + row.kernel_s;
   table_.append_row({.host_index = host_index_,

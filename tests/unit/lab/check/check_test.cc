@@ -109,21 +109,38 @@ TEST_F(CheckTest, DividesFrameDelayIntoPhasesAndNamesLongestFreeze) {
   EXPECT_EQ(summary["hosts"][0]["stolen_percent"], 50);
 }
 
-TEST_F(CheckTest, MarksRunInvalidIfFailedCaseInvolvesUnobservedTunnel) {
-  run_.add_row(TunnelUseRow{.time = 1s});
-  EXPECT_EQ(check_rows(), 0);
-  run_.add_delivery({.time = 4s, .datagram_count = 100, .wire_bytes = 150'000});
-  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+TEST_F(CheckTest, MarksRunInvalidOnlyIfTunnelledBytesExplainBurst) {
   run_.add_row(TunnelUseRow{.time = 3950ms});
+  EXPECT_EQ(check_rows(), 0);
+  run_.add_delivery({.time = 4001ms, .datagram_count = 100, .wire_bytes = 150'000});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.add_row(TunnelUseRow{.time = 4001ms, .read_wire_bytes = 1'500});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<TunnelUseRow>().back() = {.time = 4000ms, .read_wire_bytes = 150'000};
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<TunnelUseRow>().back().time = 4001ms;
   EXPECT_EQ(check_rows(), kExitRunInvalid);
 }
 
-TEST_F(CheckTest, BlamesLedgerForUncountedDatagramOnlyWithoutTunnel) {
-  run_.add_ledger_row("sent", "", {1, {109}});
-  run_.add_ledger_row("dropped", "unknown", {1, {109}});
+TEST_F(CheckTest, BlamesLedgerForMoreUncountedTrafficThanTunnelCanHold) {
+  const auto add_uncounted_traffic = [&](Traffic traffic) {
+    run_.add_ledger_row("sent", "", traffic);
+    run_.add_ledger_row("dropped", "unknown", traffic);
+  };
+  add_uncounted_traffic({3, {327}});
   EXPECT_EQ(check_rows(), kExitPromiseBroken);
   run_.add_row(TunnelUseRow{.time = 1s});
   EXPECT_EQ(check_rows(), kExitRunInvalid);
+  add_uncounted_traffic({1, {109}});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+
+  // The client reads a challenge and answers it, so the tunnel may carry the flow.
+  run_.add_row(TunnelUseRow{.time = 1100ms, .read_wire_bytes = 109});
+  run_.add_row(TunnelUseRow{.time = 1200ms});
+  add_uncounted_traffic({100, {150'000}});
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+  add_uncounted_traffic({100, {150'000}});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
 }
 
 TEST_F(CheckTest, AttributesFailureOnlyToRelayThreadOfItsSession) {

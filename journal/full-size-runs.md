@@ -1,0 +1,7 @@
+# 30,000 sessions on many hosts
+
+## Questions
+
+1. A tenth of the fleet, on 96 cores: how many light sessions can one VM's gateway carry, given [its packet rate](host-network.md)?
+   What starts the first move without a fault, in either layout?
+2. The full size: does anything grow with the number of gateways or hosts, and do the targets hold beside the slowest of 120 to 240 VMs?
