@@ -166,7 +166,7 @@ void DirectNetwork::deliver_due_packets(Timestamp now) {
 
 void DirectNetwork::deliver_packet(const PacketHeader& header, MutableByteView bytes, Timestamp due_time) {
   const bool is_udp = header.kind == PacketKind::datagrams;
-  if (is_udp && header.direction == Direction::to_gateway) {
+  if (is_udp && header.direction == Direction::to_gateway && header.peer_role == Role::client) {
     sockets_.value().send_datagrams(header, bytes);
   } else if (const auto entry = connections_.find(header.flow_id); entry != connections_.end()) {
     entry->second->deliver_packet(header, bytes, due_time);

@@ -66,6 +66,12 @@ void ModelledConnection::handle_tunnelled_datagram(ByteView datagram, Timestamp 
   send_record(Direction::from_gateway, Content::datagram, datagram);
 }
 
+void ModelledConnection::handle_ingest_datagram(ByteView datagram) {
+  PacketHeader header = build_header(PacketKind::datagrams, Direction::from_gateway);
+  header.segment_size = static_cast<std::uint32_t>(datagram.size());
+  network_.send_packet(header, datagram);
+}
+
 void ModelledConnection::deliver_packet(const PacketHeader& header, MutableByteView bytes, Timestamp due_time) {
   ModelledEndpoint& owner = owner_;
   if (header.direction == Direction::to_gateway) {
@@ -123,6 +129,10 @@ void ModelledConnection::send_held_records() {
 
 void ModelledConnection::deliver_to_gateway(PacketKind kind, ByteView bytes) {
   EndpointIo& sockets = owner_.get_sockets();
+  if (kind == PacketKind::datagrams) {
+    sockets.send_datagram(handle_, bytes, /*is_tunnelled=*/false);
+    return;
+  }
   if (kind == PacketKind::stream_open) {
     network_.send_packet(build_header(PacketKind::stream_open, Direction::from_gateway), {});
     return;

@@ -35,6 +35,7 @@ class ModelledConnection {
   void handle_opening(const ChannelSecrets& datagram_secrets);
   void handle_failure(const Failure& failure);
   void handle_stream_message(ByteView message);
+  void handle_ingest_datagram(ByteView datagram);
   void handle_tunnelled_datagram(ByteView datagram, Timestamp now);
 
   /// Takes a packet that has crossed the model. It may destroy the connection.

@@ -44,7 +44,14 @@ void ModelledEndpoint::handle_stream_message(ConnectionHandle handle, ByteView m
 }
 
 void ModelledEndpoint::handle_datagram(ConnectionHandle handle, const DatagramArrival& arrival, Timestamp now) {
-  connections_.at(handle)->handle_tunnelled_datagram(arrival.bytes, now);
+  ModelledConnection* connection = find_connection(handle);
+  if (connection == nullptr) {
+    if (!endpoint_->is_closed()) endpoint_->handle_datagram(handle, arrival, now);
+  } else if (arrival.route.is_tunnelled) {
+    connection->handle_tunnelled_datagram(arrival.bytes, now);
+  } else {
+    connection->handle_ingest_datagram(arrival.bytes);
+  }
 }
 
 Timestamp ModelledEndpoint::get_next_timeout() const {
@@ -110,7 +117,11 @@ std::size_t ModelledEndpoint::get_unsent_size(ConnectionHandle handle) const {
 }
 
 void ModelledEndpoint::send_datagram(ConnectionHandle handle, ByteView datagram, bool is_tunnelled) {
-  if (ModelledConnection* connection = find_connection(handle)) connection->send_datagram(datagram, is_tunnelled);
+  if (ModelledConnection* connection = find_connection(handle)) {
+    connection->send_datagram(datagram, is_tunnelled);
+  } else {
+    driver_.send_datagram(handle, datagram, is_tunnelled);
+  }
 }
 
 ModelledConnection* ModelledEndpoint::find_connection(ConnectionHandle handle) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "core/base/buffer_pool.h"
 #include "lab/link/access_link.h"
@@ -49,6 +50,8 @@ class ScenarioNetwork final : public Network {
       cross_access_link(header, cross_uplink(header, bytes, send_time));
     } else if (header.kind != PacketKind::datagrams) {
       send_stream_packet(header, {bytes, send_time, send_time});
+    } else if (header.peer_role == Role::desktop) {
+      send_ingest_datagram(header, bytes, send_time);
     } else {
       PacketHeader translated = header;
       translated.rebind_count = get_schedule(header).get_rebind_count(send_time);
@@ -58,9 +61,9 @@ class ScenarioNetwork final : public Network {
 
   UplinkOutput cross_uplink(const PacketHeader& header, ByteView bytes, Timestamp send_time) override {
     UplinkQueue& uplink = (*config_.uplinks)[header.gateway];
+    if (header.peer_role == Role::desktop) return {bytes, send_time, send_time};
     if (header.kind != PacketKind::datagrams) {
-      if (header.peer_role != Role::client || partitions_.is_blocked(header, send_time))
-        return {bytes, send_time, send_time};
+      if (partitions_.is_blocked(header, send_time)) return {bytes, send_time, send_time};
       return {bytes, uplink.admit_stream_bytes(compute_stream_wire_size(bytes.size()), send_time), send_time};
     }
     const auto row = build_row<WireRow>(header, bytes.size(), send_time);
@@ -83,6 +86,10 @@ class ScenarioNetwork final : public Network {
   void cross_access_link(const PacketHeader& header, UplinkOutput burst) override {
     if (header.kind != PacketKind::datagrams) {
       send_stream_packet(header, burst);
+      return;
+    }
+    if (header.peer_role == Role::desktop) {
+      send_ingest_datagram(header, burst.bytes, burst.finish_time);
       return;
     }
     if (burst.bytes.empty()) return;
@@ -154,6 +161,7 @@ class ScenarioNetwork final : public Network {
   }
 
   void record_drop(const PacketHeader& header, std::size_t size, RelayDropCause cause, Timestamp now) override {
+    if (header.peer_role == Role::desktop) return;
     auto row = build_row<RelayDropRow>(header, size, now);
     row.cause = cause;
     drop_table_.append_row(row);
@@ -291,6 +299,16 @@ class ScenarioNetwork final : public Network {
     queue_packet(header, bytes, {{bytes.size(), stream.last_due_time}});
   }
 
+  void send_ingest_datagram(const PacketHeader& header, ByteView bytes, Timestamp time) {
+    if (partitions_.is_blocked(header, time)) return;
+    if (const double loss_percent = ingest_losses_[header.gateway].get_loss_percent(time); loss_percent > 0) {
+      const IngestKey key{header.session_id, header.gateway, header.direction};
+      const std::size_t seed = boost::hash_value(std::pair(key, scenario_.seed));
+      if (ingest_impairments_.try_emplace(key, seed).first->second.draw_event(loss_percent)) return;
+    }
+    queue_packet(header, bytes, {{bytes.size(), time}});
+  }
+
   /// Returns when `size` bytes of a desktop's stream have arrived.
   Timestamp cross_lossy_ingest(const PacketHeader& header, std::size_t size, Timestamp time) {
     const IngestKey key{header.session_id, header.gateway, header.direction};
@@ -361,6 +379,7 @@ class ScenarioNetwork final : public Network {
   std::vector<LossSchedule> uplink_losses_;  // By gateway.
   std::vector<LossSchedule> ingest_losses_;  // By gateway.
   boost::unordered_flat_map<IngestKey, std::unique_ptr<IngestSender>> ingest_senders_;
+  std::map<IngestKey, Impairment> ingest_impairments_;  // Of the datagrams.
   /// Created on first use. Downstream links are indexed by SessionPlan::link_index, and upstream links by session.
   EnumArray<Direction, std::vector<std::unique_ptr<AccessLink>>> links_;
   EnumArray<Direction, boost::unordered_flat_map<std::uint64_t, Stream>> streams_;

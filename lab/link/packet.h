@@ -13,7 +13,7 @@ VUORA_ENUM(PacketKind, datagrams, stream_open, stream_data, stream_close);
 struct PacketHeader {
   PacketKind kind = PacketKind::datagrams;
   Direction direction = Direction::from_gateway;
-  Role peer_role = Role::client;  // A desktop has only streams, which cross no uplink and no access link.
+  Role peer_role = Role::client;  // A desktop's packets cross no uplink and no access link.
   GatewayId gateway = 0;
   SessionId session_id = 0;
   /// Chosen by the caller. It names the TCP connection, uniquely in the network, or the client's UDP socket.

@@ -20,7 +20,8 @@ DatagramProxy::DatagramProxy(const Scenario& scenario, const RelayConfig& config
       config_(config),
       router_(router),
       reader_(config.enable_gro),
-      nat_(scenario, create_nat_options(config), dispatcher, reader_, router) {
+      nat_(scenario, create_nat_options(config), dispatcher, reader_, router),
+      ingest_(scenario, config, dispatcher, reader_, router) {
   const UdpSocketOptions options{.receive_buffer_bytes = kSharedSocketBufferBytes,
                                  .reuse_port = config.thread_count > 1};
   for (GatewayId gateway = 0; gateway < config.gateways.size(); ++gateway) {
@@ -32,6 +33,10 @@ DatagramProxy::DatagramProxy(const Scenario& scenario, const RelayConfig& config
 }
 
 ByteView DatagramProxy::deliver_datagrams(const PacketHeader& header, ByteView bytes) {
+  if (header.peer_role == Role::desktop) {
+    ingest_.deliver_datagram(header, bytes);
+    return {};
+  }
   if (header.direction == Direction::to_gateway) {
     nat_.send_datagrams(header, bytes);
     return {};

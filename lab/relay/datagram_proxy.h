@@ -1,7 +1,6 @@
 #pragma once
 
-#include "lab/relay/nat_sockets.h"
-#include "lab/relay/relay_config.h"
+#include "lab/relay/ingest_proxy.h"
 
 namespace vuora {
 
@@ -11,7 +10,7 @@ class DatagramProxy {
   /// Every argument must outlive the proxy. The threads' proxies are constructed in shard order.
   DatagramProxy(const Scenario& scenario, const RelayConfig& config, EventDispatcher& dispatcher, PacketRouter& router);
 
-  /// Sends a burst to its client or gateway, and returns the bytes for a client that the kernel refused.
+  /// Sends a burst to its destination, and returns the bytes for a client that the kernel refused.
   ByteView deliver_datagrams(const PacketHeader& header, ByteView bytes);
   /// Returns whether a socket was left with unread datagrams since the last call.
   bool take_backlog_flag() { return reader_.take_backlog_flag(); }
@@ -26,6 +25,7 @@ class DatagramProxy {
   PacketRouter& router_;
   SharedSocketReader reader_;
   NatSockets nat_;
+  IngestProxy ingest_;
   UdpSender sender_;
   std::vector<FileDescriptor> client_sockets_;  // By gateway.
 };

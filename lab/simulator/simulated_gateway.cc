@@ -96,7 +96,8 @@ void SimulatedGateway::wait_for_exit(std::function<void()> handle_exit) {
 }
 
 SimulatedProcess::UdpSocketInfo SimulatedGateway::find_udp_socket(const PacketHeader& header) const {
-  return {.socket_id = is_running() ? core_->get_shard_index(header.session_id) : 0, .buffer_size = kUdpBufferSize};
+  const std::size_t shard_index = is_running() ? core_->get_shard_index(header.session_id) : 0;
+  return {.socket_id = (2 * shard_index) + (header.peer_role == Role::desktop ? 1 : 0), .buffer_size = kUdpBufferSize};
 }
 
 void SimulatedGateway::handle_arrival(const PacketHeader& header) {

@@ -43,6 +43,12 @@ void SimulatedWorker::handle_packet(const ReceivedPacket& packet) {
 void SimulatedWorker::read_packet(const ReceivedPacket& packet) {
   switch (packet.header.kind) {
     case PacketKind::datagrams:
+      if (packet.header.peer_role == Role::desktop) {
+        packet.visit_datagrams({}, [&](const DatagramArrival& arrival) {
+          shard_.handle_ingest_datagram(arrival, process_.get_local_time());
+        });
+        break;
+      }
       packet.visit_datagrams(
           {.address = get_source_address(packet.header, context_.scenario.cluster.ip_version)},
           [&](const DatagramArrival& arrival) { shard_.handle_datagram(arrival, process_.get_local_time()); });
@@ -88,6 +94,13 @@ void SimulatedWorker::send_stream_message(StreamId stream_id, ByteView message) 
   if (stream == streams_.end()) return;
   context_.network.write_stream(stream->second.header, StreamContent::message, message);
   charge_operation(CpuOperation::stream_write, message.size());
+}
+
+void SimulatedWorker::send_ingest_datagram(StreamId stream_id, const SocketAddress& /*address*/, ByteView datagram) {
+  const auto stream = streams_.find(stream_id);
+  if (stream == streams_.end()) return;
+  context_.network.send_datagrams(stream->second.header, datagram);
+  charge_operation(CpuOperation::burst_send, datagram.size());
 }
 
 bool SimulatedWorker::is_stream_writable(StreamId stream_id) {

@@ -33,6 +33,7 @@ class SimulatedWorker final : private GatewayIo, private GatewayTracer {
 
   Timestamp send_bursts(std::span<OutgoingBurst> bursts) override;
   void send_stream_message(StreamId stream_id, ByteView message) override;
+  void send_ingest_datagram(StreamId stream_id, const SocketAddress& address, ByteView datagram) override;
   [[nodiscard]] bool is_stream_writable(StreamId stream_id) override;
   void expect_input(StreamId stream_id, std::size_t size) override {
     if (cpu_) cpu_->expect_input(stream_id, size);

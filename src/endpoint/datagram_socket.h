@@ -8,7 +8,7 @@
 
 namespace vuora {
 
-/// A client's connected, non-blocking UDP socket. This is the only part of the endpoint with a Linux fast path.
+/// A connected, non-blocking UDP socket. This is the only part of the endpoint with a Linux fast path.
 class DatagramSocket {
  public:
   /// The arrival's bytes are valid only during the call.

@@ -69,7 +69,7 @@ class AsioConnection final : public SocketConnection,
       // read_stream then reports the failure, and the session dials the same gateway as after a reset.
       if (address_change_detector_ && address_change_detector_->poll_address_change(get_monotonic_time()))
         shut_down_socket(stream_->get_socket(), ShutdownMode::both);
-    } else if (stream_ && stream_->get_unsent_size() < kMaxUnsentSizeForDatagram) {
+    } else if (role_ == Role::client && stream_ && stream_->get_unsent_size() < kMaxUnsentSizeForDatagram) {
       has_used_tunnel_ = true;
       record_tunnel_request();
       stream_->queue_datagram(datagram);
@@ -165,16 +165,17 @@ class AsioConnection final : public SocketConnection,
   void handle_dial_success(DialResult result) override {
     dial_.reset();
     peer_address_ = result.peer_address;
-    if (role_ == Role::client && !result.is_proxied && owner_->get_options().opens_datagram_socket) {
+    if (!result.is_proxied && (role_ == Role::desktop || owner_->get_options().opens_datagram_socket)) {
       try {
         datagram_socket_ = std::make_unique<DatagramSocket>(peer_address_, owner_->get_options());
       } catch (const std::system_error&) {
-        datagram_socket_.reset();  // The host forbids UDP, so every datagram is tunnelled.
+        datagram_socket_.reset();  // The host forbids UDP, so the stream carries everything.
       }
     }
     if (datagram_socket_) {
       datagram_watcher_ = std::make_unique<SocketWatcher>(environment_.context, datagram_socket_->get_socket());
-      address_change_detector_.emplace(environment_.context, datagram_socket_->get_socket(), peer_address_);
+      if (role_ == Role::client)
+        address_change_detector_.emplace(environment_.context, datagram_socket_->get_socket(), peer_address_);
     }
     const ConnectionSecrets& secrets = result.connection.secrets;
     stream_ = std::make_unique<RecordStream>(std::move(result.connection.socket), secrets.stream,
@@ -219,7 +220,7 @@ class AsioConnection final : public SocketConnection,
         request_time_ = kNever;
         has_lost_acknowledgments_ = false;
         if (address_change_detector_) address_change_detector_->record_stream_arrival();
-        if (std::exchange(is_first_record, false) && datagram_watcher_) {
+        if (std::exchange(is_first_record, false) && datagram_watcher_ && role_ == Role::client) {
           has_udp_arrival = deliver_datagrams();
           socket_drop_count_ = datagram_socket_->get_drop_count();
         }

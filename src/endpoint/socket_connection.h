@@ -30,7 +30,7 @@ class ConnectionOwner {
   virtual void handle_connection_failure(ConnectionHandle connection_handle, ConnectionError error) = 0;
 };
 
-/// One connection to a gateway: the dial, the record stream and a client's UDP socket.
+/// One connection to a gateway: the dial, the record stream and the UDP socket.
 /// The methods have the contracts of their namesakes in EndpointIo.
 class SocketConnection {
  public:

@@ -32,15 +32,16 @@ void set_dscp(int socket, int dscp) {
 }
 
 /// Returns one socket per shard, all on `address`.
-std::vector<FileDescriptor> open_shard_sockets(const SocketAddress& address, std::size_t shard_count) {
+std::vector<FileDescriptor> open_shard_sockets(const SocketAddress& address, Role role, std::size_t shard_count) {
   // Without this exclusive bind, a second gateway on the same port would silently join the first one's socket group.
   static_cast<void>(open_udp_socket(address, {}));
-  const UdpSocketOptions options{.enable_gro = false, .reuse_port = true, .report_errors = true};
+  const UdpSocketOptions options{.enable_gro = false, .reuse_port = true, .report_errors = role == Role::client};
   std::vector<FileDescriptor> sockets(shard_count);
   for (FileDescriptor& socket : sockets) socket = open_udp_socket(address, options);
   attach_steering_program(sockets.front().get(), shard_count);
   const SocketBufferSizes sizes = get_buffer_sizes(sockets.front().get());
-  if (sizes.receive_bytes < options.receive_buffer_bytes || sizes.send_bytes < options.send_buffer_bytes) {
+  if (role == Role::client &&
+      (sizes.receive_bytes < options.receive_buffer_bytes || sizes.send_bytes < options.send_buffer_bytes)) {
     spdlog::warn(
         "UDP buffers are {} bytes for receiving and {} for sending; set net.core.rmem_max to {} and net.core.wmem_max "
         "to {}",
@@ -63,10 +64,13 @@ double choose_handshake_core_count() { return std::min(count_available_cores() /
 DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, LedgerSink& ledger)
     : core_(config.core, policy, ledger, get_monotonic_time()) {
   std::vector<std::unique_ptr<Worker>> workers;
-  for (FileDescriptor& socket : open_shard_sockets(config.client_bind_address, config.core.shard_count)) {
+  std::vector<FileDescriptor> ingest_sockets =
+      open_shard_sockets(config.desktop_bind_address, Role::desktop, config.core.shard_count);
+  for (FileDescriptor& socket : open_shard_sockets(config.client_bind_address, Role::client, config.core.shard_count)) {
     set_dscp(socket.get(), config.dscp);
     const std::size_t shard_index = workers.size();
     workers.push_back(std::make_unique<Worker>(core_, shard_index, std::move(socket),
+                                               std::move(ingest_sockets[shard_index]),
                                                config.create_tracer ? config.create_tracer(shard_index) : nullptr));
   }
   pool_ = std::make_unique<WorkerPool>(std::move(workers));

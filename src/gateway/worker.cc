@@ -18,6 +18,9 @@ constexpr std::size_t kUdpBufferSize = 2'048;
 /// Enough for the feedback of a long stall. Rejected datagrams end the read sooner, so a flood cannot starve sending.
 constexpr std::size_t kMaxDatagramsPerRead = 8'192;
 constexpr std::size_t kMaxRejectedDatagramsPerRead = kUdpBatchSize;
+/// A worker sends after this many batches from its desktops, so a backlog of them delays no frame that it has read.
+constexpr int kMaxIngestBatchCount = 4;
+constexpr std::size_t kIngestPrefetchDistance = 2;
 
 /// After a longer pause, feedback is read before any timer fires.
 constexpr Duration kMaxUnreadFeedbackAge = 1ms;
@@ -42,7 +45,7 @@ void log_lost_segmentation(const SocketAddress& address) {
 
 }  // namespace
 
-Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_socket,
+Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_socket, FileDescriptor ingest_socket,
                std::unique_ptr<GatewayTracer> tracer)
     : pool_(kMaxCachedBufferSize),
       tracer_(std::move(tracer)),
@@ -51,9 +54,11 @@ Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_so
       is_wildcard_bound_(get_local_address(udp_socket_.get()).ip == SocketAddress{}.ip),
       flood_filter_(udp_socket_.get(), get_monotonic_time()),
       udp_receiver_(kUdpBatchSize, kUdpBufferSize),
+      ingest_socket_(std::move(ingest_socket)),
       read_buffer_(kMaxStreamReadSize) {
   udp_sender_.enable_overflow_sockets(udp_socket_.get());
   deferrable_epoll_.change_interest(EPOLL_CTL_ADD, udp_socket_.get(), EPOLLIN);
+  urgent_epoll_.change_interest(EPOLL_CTL_ADD, ingest_socket_.get_descriptor(), EPOLLIN);
   urgent_epoll_.change_interest(EPOLL_CTL_ADD, task_event_.get_descriptor(), EPOLLIN);
 }
 
@@ -66,6 +71,7 @@ void Worker::collect_status(GatewayStatus& status) {
   const auto collect = [&] {
     shard_.collect_status(status, get_monotonic_time());
     status.counters.rejection_counts += rejection_counts_;
+    status.counters.rejection_counts[Rejection::receive_socket_overflow] += ingest_socket_.get_drop_count();
     status.counters.rejection_counts[Rejection::icmp_error] += udp_sender_.get_icmp_error_count();
   };
   post_task(std::packaged_task<void()>(collect)).get();
@@ -103,6 +109,7 @@ void Worker::run_tasks() {
 EventCounts Worker::run_iteration() {
   Timestamp now = get_monotonic_time();
   has_input_ = has_unread_datagrams_ = false;
+  ingest_socket_.clear_backlog();
   const bool has_paused = now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge;
   EventCounts counts{.urgent = handle_events(urgent_epoll_)};
   // Light frames leave before any heavy stream is read. Without such streams, one cycle handles all input.
@@ -129,11 +136,14 @@ EventCounts Worker::run_iteration() {
     now = get_monotonic_time();
   } while (shard_.has_ready_turn() && now < slice_end_time);
   counts.is_pacing = shard_.is_pacing(now);
+  ingest_socket_.flush_datagrams();
   flush_streams(now);
   if (flood_filter_.is_update_due(now)) update_flood_filter(now);
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
-  shard_.record_iteration(readable_streams_.get_input_delay(now), !readable_streams_.is_empty(), now);
-  if (has_unread_datagrams_ || !readable_streams_.is_empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
+  const bool has_input_left = !readable_streams_.is_empty() || ingest_socket_.has_backlog();
+  shard_.record_iteration(std::max(readable_streams_.get_input_delay(now), ingest_socket_.get_input_delay(now)),
+                          has_input_left, now);
+  if (has_unread_datagrams_ || has_input_left || shard_.has_ready_turn()) wake_time_ = kNoWait;
   if (is_stopping_ && shard_.is_empty() && !has_stopped_.test_and_set()) has_stopped_.notify_all();
   return counts;
 }
@@ -148,7 +158,7 @@ std::size_t Worker::handle_events(Epoll& epoll) {
   const Timestamp now = get_monotonic_time();
   for (const epoll_event& event : events) handle_event(event, now);
   has_input_ = has_input_ || !events.empty();
-  return events.size() - std::exchange(flood_event_count_, 0);
+  return events.size() + std::exchange(ingest_event_count_, 0) - std::exchange(flood_event_count_, 0);
 }
 
 void Worker::handle_event(const epoll_event& event, Timestamp now) {
@@ -159,6 +169,8 @@ void Worker::handle_event(const epoll_event& event, Timestamp now) {
       rejection_counts_[Rejection::icmp_error] += drain_error_queue(udp_socket_.get());
     }
     read_datagrams();
+  } else if (event.data.fd == ingest_socket_.get_descriptor()) {
+    read_ingest_datagrams();
   } else {
     Stream& stream = *streams_[event.data.fd];
     charge_event(stream, now);
@@ -210,6 +222,25 @@ void Worker::read_datagrams() {
   } while (has_unread_datagrams_ && datagram_count < kMaxDatagramsPerRead &&
            rejected_count < kMaxRejectedDatagramsPerRead);
   if (rejected_count == datagram_count) ++flood_event_count_;
+}
+
+void Worker::read_ingest_datagrams() {
+  ++flood_event_count_;  // Each authentic datagram counts in place of the socket's event.
+  for (int batch_index = 0; batch_index < kMaxIngestBatchCount; ++batch_index) {
+    const std::span<const ReceivedSegments> batch = ingest_socket_.receive_batch(udp_receiver_, kUdpBatchSize);
+    const Timestamp now = get_monotonic_time();
+    for (std::size_t index = 0; index < batch.size() + kIngestPrefetchDistance; ++index) {
+      if (index < batch.size()) shard_.prepare_ingest_input(batch[index].bytes);
+      if (index < kIngestPrefetchDistance) continue;
+      const ReceivedSegments& datagram = batch[index - kIngestPrefetchDistance];
+      const std::optional<StreamId> stream_id = shard_.handle_ingest_datagram(
+          {datagram.bytes, {datagram.source}, datagram.arrival_time, datagram.drop_count}, now);
+      if (!stream_id) continue;
+      ++ingest_event_count_;
+      charge_event(*find_stream(*stream_id), now);
+    }
+    if (!ingest_socket_.has_backlog()) return;
+  }
 }
 
 void Worker::update_flood_filter(Timestamp now) {

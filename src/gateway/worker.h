@@ -7,6 +7,7 @@
 #include "core/base/prefetch.h"
 #include "core/session/gateway/gateway_shard.h"
 #include "gateway/flood_filter.h"
+#include "gateway/ingest_socket.h"
 #include "gateway/stream_socket.h"
 #include "gateway/tcp_statistics.h"
 #include "gateway/wake_policy.h"
@@ -16,14 +17,15 @@
 
 namespace vuora {
 
-/// Drives a GatewayShard with a UDP socket and the TCP streams of the shard's sessions.
+/// Drives a GatewayShard with a UDP socket for each role, and the TCP streams of the shard's sessions.
 class Worker final : private GatewayIo {
  public:
   /// The wake time of a worker that has work left. Any other time may be delayed by moderation.
   static constexpr Timestamp kNoWait{};
 
   /// `tracer` may be null.
-  Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_socket, std::unique_ptr<GatewayTracer> tracer);
+  Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_socket, FileDescriptor ingest_socket,
+         std::unique_ptr<GatewayTracer> tracer);
 
   // For one thread at a time.
 
@@ -31,7 +33,7 @@ class Worker final : private GatewayIo {
   /// peer could otherwise delay every session.
   EventCounts run_iteration();
   [[nodiscard]] Timestamp get_wake_time() const { return wake_time_; }
-  /// These descriptors are readable while input is pending. Datagrams and high-rate streams are deferrable.
+  /// These descriptors are readable while input is pending. Clients' datagrams and high-rate streams are deferrable.
   [[nodiscard]] int get_urgent_descriptor() const { return urgent_epoll_.get_descriptor(); }
   [[nodiscard]] int get_deferrable_descriptor() const { return deferrable_epoll_.get_descriptor(); }
 
@@ -57,6 +59,9 @@ class Worker final : private GatewayIo {
 
   Timestamp send_bursts(std::span<OutgoingBurst> bursts) override;
   void send_stream_message(StreamId stream_id, ByteView message) override;
+  void send_ingest_datagram(StreamId stream_id, const SocketAddress& address, ByteView datagram) override {
+    ingest_socket_.queue_datagram(datagram, address, find_stream(stream_id)->local_address);
+  }
   bool is_stream_writable(StreamId stream_id) override;
   [[nodiscard]] SocketAddress get_peer_address(StreamId stream_id) override {
     return find_stream(stream_id)->socket.get_peer_address();
@@ -75,6 +80,7 @@ class Worker final : private GatewayIo {
   void handle_event(const epoll_event& event, Timestamp now);
   void open_stream(AcceptedConnection connection);
   void read_datagrams();
+  void read_ingest_datagrams();
   void update_flood_filter(Timestamp now);
   void charge_event(Stream& stream, Timestamp now);
   void schedule_read(const Stream& stream, Timestamp now);
@@ -95,9 +101,10 @@ class Worker final : private GatewayIo {
   Epoll urgent_epoll_;
   Epoll deferrable_epoll_;
   std::array<epoll_event, 1'024> events_{};
-  std::size_t flood_event_count_ = 0;  // In this call of handle_events.
-  bool has_input_ = false;             // In this iteration.
-  bool has_heavy_input_ = false;       // The same.
+  std::size_t flood_event_count_ = 0;   // In this call of handle_events.
+  std::size_t ingest_event_count_ = 0;  // The same, for the datagrams of desktops.
+  bool has_input_ = false;              // In this iteration.
+  bool has_heavy_input_ = false;        // The same.
   Timestamp iteration_time_;
   Timestamp wake_time_;
   bool is_stopping_ = false;
@@ -111,6 +118,7 @@ class Worker final : private GatewayIo {
   std::vector<OutgoingSegments> udp_batch_;
   std::uint32_t udp_drop_count_ = 0;
   bool has_unread_datagrams_ = false;
+  IngestSocket ingest_socket_;
 
   std::vector<std::unique_ptr<Stream>> streams_;  // By descriptor.
   std::uint32_t stream_serial_ = 0;

@@ -17,6 +17,7 @@ auto select_target() {
                                                                {"channels", fuzz_channels},
                                                                {"stream_records", fuzz_stream_records},
                                                                {"message_parts", fuzz_message_parts},
+                                                               {"ingest_channel", fuzz_ingest_channel},
                                                                {"token", fuzz_token},
                                                                {"token_identity", fuzz_token_identity},
                                                                {"client_hello", fuzz_client_hello},

@@ -13,6 +13,7 @@ void fuzz_bad_gateway(ByteView input);
 
 void fuzz_channels(ByteView input);
 void fuzz_stream_records(ByteView input);
+void fuzz_ingest_channel(ByteView input);
 void fuzz_message_parts(ByteView input);
 void fuzz_token(ByteView input);
 void fuzz_token_identity(ByteView input);

@@ -1,6 +1,5 @@
 """Sessions leave a gateway that fails halfway, and stay when another one would be no better."""
 
-import collections
 import signal
 import time
 
@@ -14,10 +13,8 @@ from failover_cases import (
     format_link_change,
     format_scenario,
     get_row,
-    list_broken_clauses,
     simulate_seeds,
     simulate_text,
-    simulate_unjudged,
 )
 from host_stalls import wait_until_on_quiet_host
 from lab import GATEWAY_FAULTS
@@ -104,28 +101,19 @@ def test_sessions_stay_when_every_gateway_is_degraded_alike(tmp_path, failure):
     assert count_moves(simulate_text(tmp_path, format_scenario(format_group("", 20), *events, duration_s=14))) == 0
 
 
-@pytest.mark.parametrize("session_count", [1, 60])
-def test_sessions_stay_when_every_gateway_loses_on_ingest(tmp_path, session_count):
-    """TCP's timeouts then freeze some pictures for over 2 s on any gateway, as docs/failover.md says."""
+@pytest.mark.parametrize(("session_count", "trace"), [(1, "call_center"), (60, "call_center"), (20, "designer")])
+def test_sessions_stay_when_every_gateway_loses_on_ingest(tmp_path, session_count, trace):
     events = [format_event(GRAY_FAILURES["ingest_loss_10"], gateway=gateway) for gateway in range(3)]
-    text = format_scenario(format_group("", session_count), *events, duration_s=14)
+    text = format_scenario(format_group("", session_count, trace), *events, duration_s=14)
 
-    # An expected failure: the test also fails if `picture_age` holds for 60 sessions.
-    broken_clause = "picture_age" if session_count == 60 else None
-    assert count_moves(simulate_text(tmp_path, text, tolerated_clause=broken_clause)) == 0
+    assert count_moves(simulate_text(tmp_path, text)) == 0
 
 
-def test_loss_on_every_ingest_breaks_no_more_runs_than_in_release_0_3_0(tmp_path):
+def test_loss_on_every_ingest_breaks_no_promise_with_any_seed(tmp_path):
     events = [format_event(GRAY_FAILURES["ingest_loss_10"], gateway=gateway) for gateway in range(3)]
     text = format_scenario(format_group("", 10), *events, duration_s=14)
-    summaries = []
-    for seed in range(1, 17):
-        (tmp_path / str(seed)).mkdir()
-        summaries.append(simulate_unjudged(tmp_path / str(seed), f"seed = {seed}\n{text}"))
 
-    broken_counts = collections.Counter(clause for summary in summaries for clause in list_broken_clauses(summary))
-    assert broken_counts <= collections.Counter(picture_age=11, failover_cause=5)
-    assert count_moves(summaries[0]) == 0
+    assert [count_moves(summary) for summary in simulate_seeds(tmp_path, text, 16)] == [0] * 16
 
 
 @pytest.mark.parametrize("fault", ["silent_kill", "cut_desktops_both"])

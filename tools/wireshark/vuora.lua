@@ -4,7 +4,7 @@
 local vuora = Proto("vuora", "Vuora Desk datagram")
 
 local FRAGMENT_TYPES = { [0x01] = true, [0x05] = true, [0x06] = true, [0x07] = true }
-local CLIENT_TYPES = { [0x11] = true, [0x12] = true, [0x13] = true }
+local CLIENT_TYPES = { [0x11] = true, [0x12] = true, [0x13] = true, [0x31] = true }
 local IPV6_FLAG = 0x08
 local BASE_SIZE_FLAG = 0x40
 local TYPE_MASK = 0xff - IPV6_FLAG - BASE_SIZE_FLAG
@@ -22,6 +22,7 @@ local TYPE_NAMES = {
   [0x13] = "Feedback part",
   [0x20] = "Bulk messages",
   [0x21] = "Message part",
+  [0x31] = "Ingest",
 }
 
 local fields = {

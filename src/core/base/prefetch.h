@@ -63,6 +63,7 @@ class PrefetchList {
 struct SessionMemory {
   PrefetchList visit;     // Every event.
   PrefetchList send;      // Queueing and sending a frame or a message.
+  PrefetchList ingest;    // A datagram from the desktop.
   PrefetchList feedback;  // A datagram from the client.
 };
 

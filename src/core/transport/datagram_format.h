@@ -26,6 +26,8 @@ enum class DatagramType : std::uint8_t {
   feedback = 0x11,         // A Feedback, then encoded messages.
   client_messages = 0x12,  // Encoded messages, possibly none.
   feedback_part = 0x13,    // A PayloadPartHeader, then part of the payload of a `feedback` datagram.
+  // Between a desktop and a gateway, in both directions.
+  ingest = 0x31,  // An IngestDatagramHeader, then a fragment of a message or padding.
 };
 
 [[nodiscard]] constexpr bool is_lazy_type(DatagramType type) {
@@ -69,7 +71,7 @@ struct FragmentHeader {
   boost::endian::big_uint16_t fragment_index;
 };
 
-/// Starts each datagram from the client.
+/// Starts each datagram from the client, and each `ingest` datagram.
 struct ClientHeader {
   DatagramType type;
   boost::endian::big_uint64_t session_id;

@@ -3,9 +3,7 @@
 namespace vuora {
 
 GatewayDatagramCodec::GatewayDatagramCodec(SessionId session_id, const ChannelSecrets& secrets)
-    : session_id_(session_id),
-      send_cipher_(secrets.send, kDatagramKeyUpdateShift),
-      receive_cipher_(secrets.receive, kDatagramKeyUpdateShift) {}
+    : session_id_(session_id), send_cipher_(secrets.send, kDatagramKeyUpdateShift), opener_(secrets.receive) {}
 
 GatewayHeader GatewayDatagramCodec::build_header(const SentBurst& burst, Traffic sent_before) const {
   const int flags = (burst.ip_version == IpVersion::v6 ? GatewayHeader::kIpv6Flag : 0) |
@@ -46,29 +44,15 @@ void GatewayDatagramCodec::seal_control_burst(const SentBurst& burst, Traffic se
   }
 }
 
-std::optional<ClientDatagram> GatewayDatagramCodec::open_datagram(MutableByteView datagram) {
-  if (datagram.size() < kClientOverhead) return std::nullopt;
-  const auto header = load_header<ClientHeader>(datagram);
-  if (header.type < DatagramType::feedback || header.type > DatagramType::feedback_part) return std::nullopt;
-  const std::int64_t nonce = expand_counter(header.nonce, highest_receive_nonce_);
-  const std::int64_t age = highest_receive_nonce_ - nonce;
-  if (age >= kReplayWindowSize || (age >= 0 && received_nonces_[age])) return std::nullopt;
-  const MutableByteView sealed = datagram.subspan(sizeof(header));
-  if (!receive_cipher_.open_message(nonce, datagram.first(sizeof(header)), sealed, sealed.data())) return std::nullopt;
-
-  if (age < 0) {
-    received_nonces_ <<= -age;
-    highest_receive_nonce_ = nonce;
+std::optional<OpenedDatagram> GatewayDatagramCodec::open_datagram(MutableByteView datagram) {
+  std::optional<OpenedDatagram> opened =
+      opener_.open_datagram(datagram, DatagramType::feedback, DatagramType::feedback_part);
+  if (opened && opened->type == DatagramType::feedback_part) {
+    assembled_payload_ = assembler_.add_part(opened->payload).value_or(ByteVector{});
+    opened->type = assembled_payload_.empty() ? DatagramType::client_messages : DatagramType::feedback;
+    opened->payload = assembled_payload_;
   }
-  received_nonces_[highest_receive_nonce_ - nonce] = true;
-  const ByteView payload = sealed.first(sealed.size() - kAeadTagSize);
-  if (header.type != DatagramType::feedback_part) {
-    return ClientDatagram{.type = header.type, .payload = payload, .is_newest = age < 0};
-  }
-  assembled_payload_ = assembler_.add_part(payload).value_or(ByteVector{});
-  return ClientDatagram{.type = assembled_payload_.empty() ? DatagramType::client_messages : DatagramType::feedback,
-                        .payload = assembled_payload_,
-                        .is_newest = age < 0};
+  return opened;
 }
 
 }  // namespace vuora

@@ -1,19 +1,11 @@
 #pragma once
 
-#include <bitset>
-
 #include "core/protocol/ledger_records.h"
+#include "core/transport/datagram_cipher.h"
 #include "core/transport/message_parts.h"
 #include "core/transport/outgoing_frame.h"
 
 namespace vuora {
-
-/// An authentic datagram from the client.
-struct ClientDatagram {
-  DatagramType type = DatagramType::feedback;
-  ByteView payload;
-  bool is_newest = false;  // No datagram that the client sent later has arrived.
-};
 
 /// Seals the gateway's datagrams, each with a new nonce, and opens the client's, each at most once.
 class GatewayDatagramCodec {
@@ -29,26 +21,22 @@ class GatewayDatagramCodec {
   /// Decrypts in place. Returns nothing if `datagram` is malformed, forged or replayed.
   /// The part that completes a payload yields all of it, valid until the next call, and any other part yields no
   /// messages.
-  [[nodiscard]] std::optional<ClientDatagram> open_datagram(MutableByteView datagram);
+  [[nodiscard]] std::optional<OpenedDatagram> open_datagram(MutableByteView datagram);
 
   void list_hot_memory(PrefetchList& send_list, PrefetchList& receive_list) const {
     send_cipher_.list_hot_memory(send_list);
-    receive_cipher_.list_hot_memory(receive_list);
+    opener_.list_hot_memory(receive_list);
   }
 
  private:
-  static constexpr std::int64_t kReplayWindowSize = 64;
-
   /// Returns the header of the next datagram.
   [[nodiscard]] GatewayHeader build_header(const SentBurst& burst, Traffic sent_before) const;
 
   SessionId session_id_;
   AeadCipher send_cipher_;
-  AeadCipher receive_cipher_;
+  DatagramOpener opener_;
   bool has_base_size_ = false;
   std::uint64_t send_nonce_ = 0;
-  std::int64_t highest_receive_nonce_ = -1;
-  std::bitset<kReplayWindowSize> received_nonces_;  // Indexed by the distance from the highest.
   PartAssembler assembler_;
   ByteVector assembled_payload_;
 };

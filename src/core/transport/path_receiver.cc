@@ -29,7 +29,7 @@ PathReceiver::PathReceiver(SessionId session_id, const ChannelSecrets& secrets, 
                            Timestamp now)
     : session_id_(session_id),
       observer_(observer),
-      send_cipher_(secrets.send, kDatagramKeyUpdateShift),
+      sealer_(session_id, secrets.send),
       receive_cipher_(secrets.receive, kDatagramKeyUpdateShift),
       feedback_time_(now),
       reassembler_(pool) {}
@@ -168,7 +168,7 @@ void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now,
     return;
   }
   for (const ByteVector& part :
-       split_payload(feedback_payload_, static_cast<std::uint16_t>(send_nonce_), kMaxPartSize)) {
+       split_payload(feedback_payload_, static_cast<std::uint16_t>(sealer_.get_next_nonce()), kMaxPartSize)) {
     send_sealed(DatagramType::feedback_part, part, is_tunnelled());
   }
 }
@@ -176,9 +176,7 @@ void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now,
 void PathReceiver::send_sealed(DatagramType type, ByteView payload, bool is_tunnelled) {
   boost::container::small_vector<std::uint8_t, kBaseDatagramSize> datagram(kClientOverhead + payload.size(),
                                                                            boost::container::default_init);
-  const ClientHeader header{.type = type, .session_id = session_id_, .nonce = static_cast<std::uint32_t>(send_nonce_)};
-  std::memcpy(datagram.data(), &header, sizeof(header));
-  send_cipher_.seal_message(send_nonce_++, {datagram.data(), sizeof(header)}, payload, &datagram[sizeof(header)]);
+  sealer_.seal_datagram(type, payload, {datagram.data(), datagram.size()});
   observer_.send_datagram({datagram.data(), datagram.size()}, is_tunnelled);
 }
 

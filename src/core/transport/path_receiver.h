@@ -6,6 +6,7 @@
 #include "core/protocol/frame.h"
 #include "core/protocol/ledger_records.h"
 #include "core/transport/datagram_arrival.h"
+#include "core/transport/datagram_cipher.h"
 #include "core/transport/frame_reassembler.h"
 #include "core/transport/message_parts.h"
 #include "core/transport/receive_history.h"
@@ -72,9 +73,8 @@ class PathReceiver {
 
   SessionId session_id_;
   Observer& observer_;
-  AeadCipher send_cipher_;
+  DatagramSealer sealer_;
   AeadCipher receive_cipher_;
-  std::uint64_t send_nonce_ = 0;
   std::int64_t highest_receive_nonce_ = 0;
   std::uint32_t socket_drop_count_ = 0;
   Timestamp feedback_time_;

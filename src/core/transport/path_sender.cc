@@ -65,7 +65,7 @@ void PathSender::list_hot_memory(SessionMemory& memory) const {
 // Feedback.
 
 std::optional<ByteView> PathSender::handle_datagram(const DatagramArrival& arrival, Timestamp now) {
-  const std::optional<ClientDatagram> datagram = codec_.open_datagram(arrival.bytes);
+  const std::optional<OpenedDatagram> datagram = codec_.open_datagram(arrival.bytes);
   if (!datagram) return std::nullopt;
   // The UDP report that follows a trial of the tunnel can overtake it. The stream's own seal rules out a replay.
   const bool is_tunnel_trial = arrival.route.is_tunnelled && status_.is_validated &&

@@ -38,7 +38,7 @@ class WorkerTest : public testing::Test {
   SocketAddress bind_address = resolve_address("127.0.0.1:0");
   FileDescriptor udp_socket = open_udp_socket(bind_address, {});
   SocketAddress udp_address = get_local_address(udp_socket.get());
-  Worker worker{core, 0, std::move(udp_socket), nullptr};
+  Worker worker{core, 0, std::move(udp_socket), open_udp_socket(bind_address, {}), nullptr};
 };
 
 TEST_F(WorkerTest, ExcludesRejectedDatagramsFromModeration) {

@@ -42,6 +42,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
                 config.next_frame_index > 0 ? MoveCause::desktop_restarted : MoveCause::session_start, now) {}
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
+    set_ingest_time(now);
     if (frame.is_keyframe && !is_closing()) epochs_.handle_keyframe(now);
     if (frame.is_keyframe) announce_grant_answer(frame.capture_time);
     const FrameIndex index = frames_.submit_frame(frame, now);
@@ -67,11 +68,49 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     return statistics;
   }
 
-  /// A desktop has no datagram socket.
-  void handle_datagram(ConnectionHandle /*connection_handle*/, const DatagramArrival& /*arrival*/,
-                       Timestamp /*now*/) override {}
+  void handle_connection_opened(ConnectionHandle handle, const ChannelSecrets& secrets, Timestamp now) override {
+    if (DesktopSideConnection* connection = find_connection(handle))
+      connection->open_ingest(get_token().claims.session_id, secrets, now);
+    SessionBase::handle_connection_opened(handle, secrets, now);
+  }
+
+  void handle_stream_message(ConnectionHandle handle, ByteView record, Timestamp now) override {
+    set_ingest_time(now);
+    if (IngestChannel* channel = find_ingest(handle)) deliver_messages(handle, channel->handle_record(record), now);
+  }
+
+  void handle_datagram(ConnectionHandle handle, const DatagramArrival& arrival, Timestamp now) override {
+    set_ingest_time(now);
+    IngestChannel* channel = find_ingest(handle);
+    if (channel == nullptr) return;
+    if (const auto message = channel->handle_datagram(arrival.bytes, Timestamp::min()))
+      deliver_messages(handle, *message, now);
+  }
 
  private:
+  [[nodiscard]] IngestChannel* find_ingest(ConnectionHandle handle) const {
+    const DesktopSideConnection* connection = find_connection(handle);
+    return connection != nullptr ? connection->get_ingest() : nullptr;
+  }
+
+  void set_ingest_time(Timestamp now) {
+    for (const DesktopSideConnection& connection : connections_) {
+      if (IngestChannel* channel = connection.get_ingest()) channel->set_time(now);
+    }
+  }
+
+  /// Handles `message` unless it is empty, and then the messages that it has released. Each may remove the connection.
+  void deliver_messages(ConnectionHandle handle, ByteView message, Timestamp now) {
+    if (!message.empty()) SessionBase::handle_stream_message(handle, message, now);
+    while (IngestChannel* channel = find_ingest(handle)) {
+      const std::optional<ByteVector> held_message = channel->take_message();
+      // An empty message is malformed, and so closes the connection.
+      if (held_message || channel->has_failed())
+        SessionBase::handle_stream_message(handle, held_message ? ByteView(*held_message) : ByteView{}, now);
+      if (!held_message) return;
+    }
+  }
+
   void handle_role_message(DesktopSideConnection& connection, const GatewayToDesktop& message, Timestamp now) override {
     std::visit(Overloaded{[&](const PeerMessage& peer_message) { handle_peer_message(connection, peer_message, now); },
                           [&](const LossNotice& notice) {
@@ -93,6 +132,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   }
 
   void handle_connection_established(DesktopSideConnection& connection, Timestamp now) override {
+    connection.get_ingest()->start_probing();
     connection.send_key_share(get_cipher().get_key_share(), {get_instance_age(now), start_wall_time_});
   }
 
@@ -278,6 +318,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       if (audio_limit_.get_ready_time() > now) return;
       audio_limit_.charge_bytes({1}, now);
     }
+    set_ingest_time(now);
     primary_->send_peer_message(channel, message);
   }
 
@@ -297,6 +338,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       return;
     }
     cursor_limit_.charge_bytes({1}, now);
+    set_ingest_time(now);
     const std::uint64_t index = cursor_count_ - 1;
     primary_->send_message(CursorUpdate{index, get_cipher().seal_payload({PayloadKind::cursor, index}, cursor_)});
     frames_.end_batch(now);
@@ -366,11 +408,17 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   }
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
-    return std::min({frames_.get_next_timeout(), losses_.get_next_timeout(), input_.get_next_timeout(),
-                     cursor_send_time_, stall_grants_.get_next_timeout(), get_channel_timeout()});
+    Timestamp timeout = std::min({frames_.get_next_timeout(), losses_.get_next_timeout(), input_.get_next_timeout(),
+                                  cursor_send_time_, stall_grants_.get_next_timeout(), get_channel_timeout()});
+    for (const DesktopSideConnection& connection : connections_) {
+      if (const IngestChannel* channel = connection.get_ingest())
+        timeout = std::min(timeout, channel->get_next_timeout());
+    }
+    return timeout;
   }
 
   void handle_role_timeout(Timestamp now) override {
+    set_ingest_time(now);
     if (cursor_send_time_ != kNever && now >= std::min(cursor_send_time_, frames_.get_next_timeout())) {
       send_newest_cursor(now);
     }
@@ -380,6 +428,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     const std::optional<InputAcknowledgment> acknowledgment = input_.handle_timeout(now);
     if (acknowledgment) send_sealed_message(PeerChannel::control, *acknowledgment, now);
     handle_channel_timeout(now);
+    for (const DesktopSideConnection& connection : connections_) {
+      if (IngestChannel* channel = connection.get_ingest()) channel->handle_timeout();
+    }
   }
 
   DesktopObserver& observer_;

@@ -24,6 +24,8 @@ constexpr Duration kMaxTestProbeInterval = 100ms;
 constexpr Duration kMaxLocalRoundTrip = 5ms;
 // A gateway closes a stream that has been silent for this long.
 constexpr Duration kMaxHeartbeatGap = 10s;
+// The echo carries the acknowledgment of a message, unless it is this late.
+constexpr Duration kEchoAcknowledgmentSlack = 10ms;
 
 struct FramePrefix {
   DesktopToGateway header;
@@ -37,9 +39,32 @@ DesktopSideConnection::DesktopSideConnection(ConnectionParameters parameters)
   if (!get_parameters().is_retry) usable_time_ = get_parameters().dial_time;
 }
 
+void DesktopSideConnection::open_ingest(SessionId session_id, const ChannelSecrets& secrets, Timestamp now) {
+  ingest_ = std::make_unique<IngestChannel>(session_id, secrets, kMaxIngestDatagramSize, static_cast<Output&>(*this));
+  ingest_->set_time(now);
+}
+
+void DesktopSideConnection::send_encoded_message(ByteView message, ByteView payload) {
+  const Duration echo_delay = std::exchange(next_echo_delay_, kCheckpointInterval);
+  if (ingest_) ingest_->send_message(message, payload, echo_delay + kEchoAcknowledgmentSlack);
+}
+
+void DesktopSideConnection::close_datagram_path() {
+  if (ingest_) ingest_->close_datagram_path();
+}
+
+void DesktopSideConnection::write_record(ByteView message, ByteView payload) {
+  if (has_stream()) GatewayConnection::send_encoded_message(message, payload);
+}
+
+void DesktopSideConnection::write_datagram(ByteView datagram) {
+  if (has_stream()) get_parameters().io.send_datagram(get_parameters().id, datagram, /*is_tunnelled=*/false);
+}
+
 std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionUpdate& update, Timestamp now) {
   acknowledgment_time_ = std::max(
       now, last_heartbeat_time_ + kMinAcknowledgmentInterval + update.flow_control.batch_delays.frame.to_duration());
+  if (ingest_) ingest_->set_stream_preferred(update.flow_control.batch_delays.frame.milliseconds > 0);
   health_ = update.health;
   get_echoes().set_assigned_interval(health_.heartbeat_interval.to_duration());
   if (!is_tested()) {
@@ -121,6 +146,7 @@ bool DesktopSideConnection::is_candidate() const {
 }
 
 bool DesktopSideConnection::is_writable() const {
+  if (ingest_ && ingest_->is_bypassing_stream()) return ingest_->get_queued_size() < kMaxUnsentSize;
   return get_parameters().io.get_unsent_size(get_parameters().id) < kMaxUnsentSize;
 }
 
@@ -238,6 +264,7 @@ DesktopHeartbeat DesktopSideConnection::create_heartbeat(Duration max_echo_delay
   last_heartbeat_time_ = now;
   if (max_echo_delay <= kCheckpointInterval) last_probe_time_ = now;
   acknowledgment_time_ = kNever;
+  next_echo_delay_ = max_echo_delay;
   return {.desktop_time = now,
           .checkpoint_version = attachment_ ? attachment_->client.checkpoint.version : 0,
           .has_standby = has_standby_,

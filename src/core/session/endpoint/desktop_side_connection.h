@@ -6,11 +6,12 @@
 #include "core/session/endpoint/peer_messages.h"
 #include "core/session/endpoint/reservation.h"
 #include "core/session/endpoint/stream_tester.h"
+#include "core/transport/ingest_channel.h"
 
 namespace vuora {
 
 /// A desktop's stream to one gateway, and what that gateway last reported.
-class DesktopSideConnection final : public GatewayConnection {
+class DesktopSideConnection final : public GatewayConnection, private IngestChannel::Output {
  public:
   using Incoming = GatewayToDesktop;
   static constexpr Role kRole = Role::desktop;
@@ -30,9 +31,17 @@ class DesktopSideConnection final : public GatewayConnection {
 
   explicit DesktopSideConnection(ConnectionParameters parameters);
 
+  /// Call when the handshake has completed. Every message in either direction then passes through the channel.
+  void open_ingest(SessionId session_id, const ChannelSecrets& secrets, Timestamp now);
+  /// Returns null before that.
+  [[nodiscard]] IngestChannel* get_ingest() const { return ingest_.get(); }
+
   /// Stores the update. Returns the last checkpoint of a client connection that the gateway no longer has.
   std::optional<GatewayRecord> handle_update(const SessionUpdate& update, Timestamp now);
-  void handle_close(const Close& /*close*/, Timestamp /*now*/) { set_finished(); }
+  void handle_close(const Close& /*close*/, Timestamp /*now*/) {
+    close_datagram_path();
+    set_finished();
+  }
   /// Returns for how long the stream has delivered no echo.
   [[nodiscard]] Duration get_stall_duration(Timestamp /*now*/) const { return get_echoes().get_unanswered_time(); }
   void handle_stream_failure(Timestamp /*now*/) { mark_stream_failed(); }
@@ -115,6 +124,10 @@ class DesktopSideConnection final : public GatewayConnection {
   void repeat_losses(const LossMap& losses);
 
  private:
+  void send_encoded_message(ByteView message, ByteView payload) override;
+  void close_datagram_path() override;
+  void write_record(ByteView message, ByteView payload) override;
+  void write_datagram(ByteView datagram) override;
   [[nodiscard]] DesktopHeartbeat create_heartbeat(Duration max_echo_delay, Timestamp now);
   [[nodiscard]] bool has_lossy_ingest() const { return is_degraded() && health_.has_stalling_streams; }
   /// A degraded gateway needs no test, whose probes would only add to the backlog of a lossy stream.
@@ -122,6 +135,8 @@ class DesktopSideConnection final : public GatewayConnection {
   [[nodiscard]] Timestamp get_probe_time() const;
   void flush_static_ticks();
 
+  std::unique_ptr<IngestChannel> ingest_;
+  Duration next_echo_delay_ = kCheckpointInterval;  // Within which the gateway answers the next message.
   std::optional<Attachment> attachment_;
   Availability availability_ = Availability::available;
   std::optional<Timestamp> usable_time_;

@@ -21,7 +21,7 @@ class EndpointIo {
  public:
   virtual ~EndpointIo() = default;
 
-  /// Connects to `address` (host:port) and runs the handshake. For a client it also opens a UDP socket to `address`.
+  /// Connects to `address` (host:port) and runs the handshake. It also opens a UDP socket to `address`.
   /// There is no timeout: the endpoint closes a connection that takes too long.
   virtual void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
                                DialRequest request) = 0;

@@ -78,6 +78,7 @@ bool GatewayConnection::handle_echo(const ClockOffset::Sample& sample, Timestamp
 void GatewayConnection::start_close(CloseReason reason, Timestamp now) {
   if (phase_ == ConnectionPhase::dialling) set_finished();
   if (is_closing()) return;
+  close_datagram_path();
   send_common_message(Close{.reason = reason});
   set_closing(now + kCloseTimeout);
 }

@@ -115,7 +115,10 @@ class GatewayConnection {
   [[nodiscard]] bool start_linger(Timestamp now);
   /// Makes a connection that a closing session has just established carry only handovers.
   void restrict_to_handovers();
-  void close_sockets() { parameters_.io.close_connection(parameters_.id); }
+  void close_sockets() {
+    close_datagram_path();
+    parameters_.io.close_connection(parameters_.id);
+  }
 
   /// Returns true once each time that an echo becomes overdue.
   [[nodiscard]] bool poll_overdue_echo() { return echoes_.is_overdue() && !std::exchange(is_overdue_polled_, true); }
@@ -128,8 +131,13 @@ class GatewayConnection {
 
   template <typename Message>
   void send_record(const Message& message, ByteView payload = {}) {
-    if (has_stream_) parameters_.io.send_stream_message(parameters_.id, encoder_.encode_message(message), payload);
+    if (has_stream_) send_encoded_message(encoder_.encode_message(message), payload);
   }
+  virtual void send_encoded_message(ByteView message, ByteView payload) {
+    parameters_.io.send_stream_message(parameters_.id, message, payload);
+  }
+  /// Makes the stream carry every message that the gateway may still lack, and all later ones.
+  virtual void close_datagram_path() {}
 
   [[nodiscard]] bool is_probed() const { return is_probed_; }
   [[nodiscard]] Duration get_probe_interval() const { return probe_interval_; }

@@ -56,7 +56,7 @@ class SessionConnections : public Interface {
     }
   }
 
-  void handle_stream_message(ConnectionHandle connection_handle, ByteView bytes, Timestamp now) final {
+  void handle_stream_message(ConnectionHandle connection_handle, ByteView bytes, Timestamp now) override {
     Connection* connection = find_connection(connection_handle);
     if (connection == nullptr) return;
     if (const auto message = Decoder(bytes).decode_value<typename Connection::Incoming>()) {

@@ -13,11 +13,7 @@ class DesktopControl final : public SessionPeers::Observer {
  public:
   /// `peers` is not used before the constructor returns.
   DesktopControl(ShardContext& context, SessionPeers* peers, Timestamp now)
-      : context_(context),
-        peers_(*peers),
-        last_update_time_(now),
-        health_(context.core, context.io, now),
-        moves_(context.core) {}
+      : context_(context), peers_(*peers), last_update_time_(now), health_(context.core, now), moves_(context.core) {}
 
   void handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   void reserve_slot(const ReservationRequest& request, Timestamp now);

@@ -26,9 +26,11 @@ class GatewayIo {
   /// Sends the bursts in order, and returns the time after the send call returned.
   virtual Timestamp send_bursts(std::span<OutgoingBurst> bursts) = 0;
   virtual void send_stream_message(StreamId stream_id, ByteView message) = 0;
+  /// Sends a datagram from the desktop port to the desktop of `stream_id`. It may be lost.
+  virtual void send_ingest_datagram(StreamId /*stream_id*/, const SocketAddress& /*address*/, ByteView /*datagram*/) {}
   /// Returns whether the stream would take a tunnelled burst without queueing it behind unsent bytes.
   [[nodiscard]] virtual bool is_stream_writable(StreamId stream_id) = 0;
-  /// Only reports use it, so a driver without addresses need not override it.
+  /// A driver without addresses need not override it.
   [[nodiscard]] virtual SocketAddress get_peer_address(StreamId /*stream_id*/) { return {}; }
   /// A driver without kernel sockets counts no segments.
   [[nodiscard]] virtual SegmentCounts read_segment_counts(StreamId /*stream_id*/) { return {}; }

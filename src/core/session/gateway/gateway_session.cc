@@ -31,14 +31,49 @@ GatewaySession::GatewaySession(ShardContext& context, SessionId session_id, Flow
 void GatewaySession::handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now) {
   SessionPeer& peer = peers_.get_peer(stream_id);
   if (!peer.stream.is_open()) return;
-  peer.stream.record_activity(now);
-  const bool is_valid = peer.stream.get_claims().role == Role::desktop
-                            ? handle_desktop_message(peer, std::move(message), now)
-                            : handle_client_message(peer, message.get_bytes(), now);
-  if (!is_valid) {
-    context_.count_rejection(Rejection::invalid_stream_message);
-    peers_.close_peer(peer, CloseReason::protocol_error, now);
+  if (DesktopChannel* const channel = peer.stream.get_desktop_channel()) {
+    const ByteView bytes = channel->get_channel().handle_record(message.get_bytes());
+    deliver_desktop_messages(peer, std::move(message), bytes, now);
+    return;
   }
+  peer.stream.record_activity(now);
+  if (!handle_client_message(peer, message.get_bytes(), now)) reject_peer(peer, now);
+}
+
+std::optional<StreamId> GatewaySession::handle_ingest_datagram(const DatagramArrival& arrival, Timestamp now) {
+  SessionPeer* const peer = peers_.get_desktop();
+  const std::optional<ByteView> message = peer != nullptr && peer->stream.is_open()
+                                              ? peer->stream.get_desktop_channel()->handle_datagram(arrival)
+                                              : std::nullopt;
+  if (!message) {
+    context_.count_rejection(peer != nullptr ? Rejection::invalid_datagram : Rejection::unknown_session);
+    return std::nullopt;
+  }
+  PooledBuffer storage = message->empty() ? PooledBuffer{} : context_.pool.copy_bytes(*message);
+  const ByteView bytes = storage.get_bytes();
+  deliver_desktop_messages(*peer, std::move(storage), bytes, now);
+  return peer->stream.get_id();
+}
+
+void GatewaySession::deliver_desktop_messages(SessionPeer& peer, PooledBuffer storage, ByteView message,
+                                              Timestamp now) {
+  IngestChannel& channel = peer.stream.get_desktop_channel()->get_channel();
+  while (peer.stream.is_open()) {
+    if (!message.empty()) {
+      peer.stream.record_activity(now);
+      if (!handle_desktop_message(peer, std::move(storage), message, now)) reject_peer(peer, now);
+    }
+    const std::optional<ByteVector> held_message = channel.take_message();
+    if (!held_message) break;
+    storage = context_.pool.copy_bytes(*held_message);
+    message = storage.get_bytes();
+  }
+  if (channel.has_failed()) reject_peer(peer, now);
+}
+
+void GatewaySession::reject_peer(SessionPeer& peer, Timestamp now) {
+  context_.count_rejection(Rejection::invalid_stream_message);
+  peers_.close_peer(peer, CloseReason::protocol_error, now);
 }
 
 template <typename Variant>
@@ -76,14 +111,14 @@ bool GatewaySession::handle_common_message(SessionPeer& peer, const Variant& mes
   return true;
 }
 
-bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer record, Timestamp now) {
-  const std::size_t size = record.get_bytes().size();
+bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer record, ByteView bytes, Timestamp now) {
+  const std::size_t size = bytes.size();
   const std::size_t head_size = std::min(size, kMaxDecodedSize);
-  Decoder decoder(record.get_bytes().first(head_size));
+  Decoder decoder(bytes.first(head_size));
   const std::optional<DesktopToGateway> message = decoder.decode_value<DesktopToGateway>();
   if (!message) return false;
   if (&peer != peers_.get_desktop()) return handle_common_message(peer, *message, size, now);
-  const ByteView body = record.get_bytes().subspan(head_size - decoder.get_remaining_bytes().size());
+  const ByteView body = bytes.subspan(head_size - decoder.get_remaining_bytes().size());
   VideoFlow* const flow = get_flow();
   ClientConnection* const connection = peers_.get_connection();
   bool is_valid = true;
@@ -191,6 +226,11 @@ SessionSchedule GatewaySession::advance_session(Timestamp now) {
   SessionSchedule schedule = sender_.compute_schedule(get_flow(), now);
   schedule.wake_time = std::min(
       {schedule.wake_time, flow_time, periodic_check_time_, peers_.get_maintenance_time(), control_.get_update_time()});
+  if (const SessionPeer* const desktop = peers_.get_desktop(); desktop != nullptr && desktop->stream.is_open()) {
+    DesktopChannel& channel = *desktop->stream.get_desktop_channel();
+    if (now >= channel.get_next_timeout()) channel.get_channel().handle_timeout();
+    schedule.wake_time = std::min(schedule.wake_time, channel.get_next_timeout());
+  }
   return schedule;
 }
 
@@ -225,7 +265,10 @@ void GatewaySession::prefetch_load_state() const {
 
 void GatewaySession::list_hot_memory(SessionMemory& memory) const {
   memory.visit.add_prefix(*this, forwarder_);
-  if (peers_.get_desktop() != nullptr) peers_.get_desktop()->stream.list_hot_memory(memory.visit);
+  if (const SessionPeer* const desktop = peers_.get_desktop()) {
+    desktop->stream.list_hot_memory(memory.visit);
+    desktop->stream.get_desktop_channel()->list_hot_memory(memory);
+  }
   if (const VideoFlow* const flow = get_flow()) flow->list_hot_memory(memory);
   if (peers_.get_client() == nullptr) return;
   peers_.get_client()->stream.list_hot_memory(memory.visit);

@@ -15,6 +15,8 @@ class GatewaySession {
 
   void handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now);
   void handle_datagram(const DatagramArrival& arrival, Timestamp now);
+  /// Returns the desktop's stream, unless the datagram was rejected.
+  std::optional<StreamId> handle_ingest_datagram(const DatagramArrival& arrival, Timestamp now);
 
   /// Fires the timers that are due and returns what to schedule. Call it after any other change, and at `wake_time`.
   [[nodiscard]] SessionSchedule advance_session(Timestamp now);
@@ -38,8 +40,11 @@ class GatewaySession {
   void list_hot_memory(SessionMemory& memory) const;
 
  private:
+  /// Handles `message` unless it is empty, and then the messages that it has released. `storage` holds it.
+  void deliver_desktop_messages(SessionPeer& peer, PooledBuffer storage, ByteView message, Timestamp now);
+  void reject_peer(SessionPeer& peer, Timestamp now);
   /// These return false for a message that breaks the protocol.
-  [[nodiscard]] bool handle_desktop_message(SessionPeer& peer, PooledBuffer record, Timestamp now);
+  [[nodiscard]] bool handle_desktop_message(SessionPeer& peer, PooledBuffer record, ByteView bytes, Timestamp now);
   [[nodiscard]] bool handle_client_message(SessionPeer& peer, ByteView record, Timestamp now);
   template <typename Variant>
   [[nodiscard]] bool handle_common_message(SessionPeer& peer, const Variant& message, std::size_t size, Timestamp now);

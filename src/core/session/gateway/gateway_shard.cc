@@ -86,6 +86,7 @@ GatewaySession& GatewayShard::modify_sending_session(FlowId flow_id) {
 
 void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const Secret& key_secret,
                                         const ChannelSecrets& datagram_secrets, Timestamp now) {
+  context_.time = now;
   worker_meter_.record_opened_stream();
   if (now >= connection_count_reset_time_) {
     connection_counts_.clear();
@@ -116,12 +117,14 @@ void GatewayShard::prepare_stream_input(StreamId stream_id) {
 }
 
 void GatewayShard::handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now) {
+  context_.time = now;
   const auto position = context_.stream_flow_ids.find(stream_id);
   if (position == context_.stream_flow_ids.end()) return;
   modify_session(position->second).handle_stream_message(stream_id, std::move(message), now);
 }
 
 void GatewayShard::handle_stream_closed(StreamId stream_id, Timestamp now) {
+  context_.time = now;
   const auto position = context_.stream_flow_ids.find(stream_id);
   if (position != context_.stream_flow_ids.end())
     modify_session(position->second).get_peers().handle_stream_closed(stream_id, now);
@@ -141,19 +144,42 @@ void GatewayShard::prepare_datagram_input(ByteView datagram) {
 }
 
 void GatewayShard::handle_datagram(const DatagramArrival& arrival, Timestamp now) {
+  context_.time = now;
   if (const std::optional<FlowId> flow_id = find_flow_id(arrival.bytes)) {
     modify_session(*flow_id).handle_datagram(arrival, now);
   } else {
-    context_.count_rejection(read_session_id(arrival.bytes) ? Rejection::unknown_session : Rejection::invalid_datagram);
+    reject_unknown_datagram(arrival.bytes);
   }
 }
 
+void GatewayShard::prepare_ingest_input(ByteView datagram) {
+  if (const std::optional<FlowId> flow_id = find_flow_id(datagram)) {
+    slots_[*flow_id].memory.ingest.prefetch_ranges();
+    modify_sending_session(*flow_id);
+  }
+}
+
+std::optional<StreamId> GatewayShard::handle_ingest_datagram(const DatagramArrival& arrival, Timestamp now) {
+  context_.time = now;
+  if (std::exchange(ingest_drop_count_, arrival.socket_drop_count) != arrival.socket_drop_count)
+    context_.ingest_overflow_time = now;
+  if (const std::optional<FlowId> flow_id = find_flow_id(arrival.bytes))
+    return modify_session(*flow_id).handle_ingest_datagram(arrival, now);
+  reject_unknown_datagram(arrival.bytes);
+  return std::nullopt;
+}
+
+void GatewayShard::reject_unknown_datagram(ByteView datagram) {
+  context_.count_rejection(read_session_id(datagram) ? Rejection::unknown_session : Rejection::invalid_datagram);
+}
+
 Timestamp GatewayShard::run_cycle(Timestamp now) {
+  context_.time = now;
   worker_meter_.record_cycle(scheduled_time_, now);
   scheduler_.synchronize_uplink(scheduled_time_, now);
   timers_.visit_expired_timers(now, [this](FlowId flow_id) { modify_session(flow_id); });
   refresh_changed_sessions(now);
-  now = send_batch(now);
+  context_.time = now = send_batch(now);
   refresh_changed_sessions(now);
   scheduler_.synchronize_uplink(scheduled_time_, now);
   ++cycle_index_;
@@ -251,12 +277,14 @@ void GatewayShard::publish_load(Timestamp now) {
 }
 
 void GatewayShard::check_access(std::optional<SessionId> session_id, Timestamp now) {
+  context_.time = now;
   for (const auto& [id, flow_id] : session_flow_ids_) {
     if (session_id.value_or(id) == id) modify_session(flow_id).get_peers().check_access(now);
   }
 }
 
 void GatewayShard::close_sessions(Timestamp now) {
+  context_.time = now;
   for (FlowId flow_id = 0; flow_id < slots_.size(); ++flow_id) {
     if (slots_[flow_id].session) modify_session(flow_id).get_peers().close_peers(CloseReason::gateway_stopping, now);
   }

@@ -31,6 +31,9 @@ class GatewayShard {
   /// Optional. Does the same for a datagram, which lets the misses of a batch overlap.
   void prepare_datagram_input(ByteView datagram);
   void handle_datagram(const DatagramArrival& arrival, Timestamp now);
+  /// The same two for a datagram on the desktop port. The result is its desktop's stream, unless it was rejected.
+  void prepare_ingest_input(ByteView datagram);
+  std::optional<StreamId> handle_ingest_datagram(const DatagramArrival& arrival, Timestamp now);
 
   /// Fires timers and sends what is due. Returns when to call it again, which may be at once. An early call is
   /// harmless.
@@ -71,6 +74,7 @@ class GatewayShard {
 
   [[nodiscard]] FlowId find_or_create_session(SessionId session_id, Timestamp now);
   [[nodiscard]] std::optional<FlowId> find_flow_id(ByteView datagram) const;
+  void reject_unknown_datagram(ByteView datagram);
   /// Returns the session, and schedules its state to be read again before the next batch.
   GatewaySession& modify_session(FlowId flow_id);
   /// The same for a session that will probably send.
@@ -99,6 +103,7 @@ class GatewayShard {
   Timestamp trace_time_;
   Timestamp scheduled_time_;
   Timestamp pacing_end_time_;
+  std::uint32_t ingest_drop_count_ = 0;
   std::uint16_t cycle_index_ = 0;  // Of the running or next cycle. It wraps.
   bool has_ready_turn_ = false;
   bool has_published_load_ = false;

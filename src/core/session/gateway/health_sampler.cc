@@ -59,8 +59,8 @@ constexpr Duration kToleratedStallPerHeartbeat = 1200us;
 
 }  // namespace
 
-HealthSampler::HealthSampler(GatewayCore& core, GatewayIo& io, Timestamp now)
-    : sample_time_(now), core_(core), io_(io), source_id_(core.get_health().create_source_id()), busy_time_(now) {
+HealthSampler::HealthSampler(GatewayCore& core, Timestamp now)
+    : sample_time_(now), core_(core), source_id_(core.get_health().create_source_id()), busy_time_(now) {
   if (core_.get_health().get_session_count() == 0) core_.get_health().record_first_session(now);
   core_.get_health().add_session_count(is_active_, 1);
 }
@@ -142,7 +142,7 @@ void HealthSampler::submit_sample(const SessionPeers& peers, Timestamp now) {
     own_stall_time_ = now;
   HealthSample sample{.stream = sample_stream(own_stall_fraction), .source_id = source_id_};
   if (const SessionPeer* desktop = peers.get_desktop(); desktop != nullptr && desktop->stream.is_open())
-    sample.segments = sample_segments(desktop->stream.get_id(), now);
+    sample.segments = sample_segments(desktop->stream, now);
   if (is_attached) sample.path = sample_path(*connection, now);
   health.add_sample(sample, own_stall_fraction, now);
   is_standby_lossy_ = !is_active_ && health.is_stream_lossy(source_id_);
@@ -168,7 +168,8 @@ IdlePlan HealthSampler::plan_idle_traffic(const PathStatus& path, Duration round
   return {is_static ? interval : 0ns};
 }
 
-SegmentLosses HealthSampler::sample_segments(StreamId stream_id, Timestamp now) {
+SegmentLosses HealthSampler::sample_segments(const PeerStream& stream, Timestamp now) {
+  const StreamId stream_id = stream.get_id();
   if (std::exchange(counted_stream_id_, stream_id) != stream_id) segment_counts_.reset();
   // The stride is odd, because the ids of desktops' and clients' streams may alternate.
   const auto stride = static_cast<StreamId>(core_.get_health().get_session_count() / kCountedStreamCount) | 1U;
@@ -176,17 +177,18 @@ SegmentLosses HealthSampler::sample_segments(StreamId stream_id, Timestamp now) 
     segment_counts_.reset();
     return {};
   }
-  const SegmentCounts counts = io_.read_segment_counts(stream_id);
+  const SegmentCounts counts = stream.get_desktop_channel()->read_segment_counts();
   const SegmentCounts previous = segment_counts_.value_or(counts);
   // Retransmissions to a desktop that has died say nothing about this gateway.
   if (segment_counts_ && counts.received_count == previous.received_count) return {};
   segment_counts_ = counts;
   const auto lost_count = static_cast<std::int32_t>(counts.lost_count - previous.lost_count);
   // One lost segment puts any number of later ones out of order.
-  const bool has_gap = counts.out_of_order_count != previous.out_of_order_count;
-  if (lost_count > 0 || has_gap) stream_test_end_time_ = now + kStreamTestDuration;
+  const int gap_count = (counts.out_of_order_count != previous.out_of_order_count ? 1 : 0) +
+                        static_cast<std::int32_t>(counts.missing_count - previous.missing_count);
+  if (lost_count > 0 || gap_count > 0) stream_test_end_time_ = now + kStreamTestDuration;
   return {{{static_cast<double>(lost_count), static_cast<double>(counts.sent_count - previous.sent_count)},
-           {has_gap ? 1.0 : 0.0, static_cast<double>(counts.received_count - previous.received_count)}}};
+           {static_cast<double>(gap_count), static_cast<double>(counts.received_count - previous.received_count)}}};
 }
 
 void HealthSampler::set_active(bool is_active) {

@@ -10,7 +10,7 @@ namespace vuora {
 /// Gives the gateway's HealthMonitor the observations of one session, whether this gateway is its primary or not.
 class HealthSampler {
  public:
-  HealthSampler(GatewayCore& core, GatewayIo& io, Timestamp now);
+  HealthSampler(GatewayCore& core, Timestamp now);
   HealthSampler(const HealthSampler&) = delete;
   HealthSampler& operator=(const HealthSampler&) = delete;
   ~HealthSampler();
@@ -38,7 +38,7 @@ class HealthSampler {
   /// Returns whether this is one of so few active sessions that their own traffic may not reveal 10% loss in time.
   [[nodiscard]] bool needs_extra_samples() const;
   [[nodiscard]] StreamSample sample_stream(double own_stall_fraction);
-  [[nodiscard]] SegmentLosses sample_segments(StreamId stream_id, Timestamp now);
+  [[nodiscard]] SegmentLosses sample_segments(const PeerStream& stream, Timestamp now);
   [[nodiscard]] PathLossSample sample_path(ClientConnection& connection, Timestamp now);
   [[nodiscard]] IdlePlan plan_idle_traffic(const PathStatus& path, Duration round_trip, Timestamp now) const;
   [[nodiscard]] WireRate compute_probe_budget(const PathStatus& path, bool is_urgent) const;
@@ -54,7 +54,6 @@ class HealthSampler {
   StreamId counted_stream_id_ = 0;
   std::optional<SegmentCounts> segment_counts_;
   GatewayCore& core_;
-  GatewayIo& io_;
   SampleSourceId source_id_;
   bool is_active_ = false;
   bool is_standby_lossy_ = false;  // Its desktop cannot tell the loss from jitter.

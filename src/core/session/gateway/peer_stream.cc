@@ -20,7 +20,7 @@ constexpr std::size_t kFingerprintSize = 8;
 }  // namespace
 
 PeerStream::PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id, TokenClaims claims,
-                       const Secret& key_secret, Timestamp now)
+                       const Secret& key_secret, const ChannelSecrets& datagram_secrets, Timestamp now)
     : context_(context),
       stream_id_(stream_id),
       activity_time_(now),
@@ -29,12 +29,14 @@ PeerStream::PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id
       peer_address_(context.io.get_peer_address(stream_id)),
       message_limits_(kEnumSize<PeerChannel>, TokenBucket(kMessageRateLimit, kMessageLimitDepth, now)) {
   context_.stream_flow_ids[stream_id] = flow_id;
+  if (claims_.role == Role::desktop)
+    desktop_channel_ = std::make_unique<DesktopChannel>(context, stream_id, claims_.session_id, datagram_secrets);
 }
 
 PeerStream::~PeerStream() { context_.stream_flow_ids.erase(stream_id_); }
 
 void PeerStream::send_message(const GatewayToDesktop& message) {
-  if (is_open_) context_.io.send_stream_message(stream_id_, context_.encoder.encode_message(message));
+  if (is_open_) desktop_channel_->send_message(message);
 }
 
 void PeerStream::send_message(const GatewayToClient& message) {
@@ -61,7 +63,9 @@ void PeerStream::report_event(ConnectionEvent event) const {
 }
 
 void PeerStream::close_stream() {
-  if (std::exchange(is_open_, false)) context_.io.close_stream(stream_id_);
+  if (!std::exchange(is_open_, false)) return;
+  if (desktop_channel_) desktop_channel_->get_channel().close_datagram_path();
+  context_.io.close_stream(stream_id_);
 }
 
 void PeerStream::handle_hello(const Hello& hello, Timestamp now) {

@@ -2,7 +2,7 @@
 
 #include "core/base/token_bucket.h"
 #include "core/session/gateway/connection_event.h"
-#include "core/session/gateway/shard_context.h"
+#include "core/session/gateway/desktop_channel.h"
 
 namespace vuora {
 
@@ -11,7 +11,7 @@ namespace vuora {
 class PeerStream {
  public:
   PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id, TokenClaims claims, const Secret& key_secret,
-             Timestamp now);
+             const ChannelSecrets& datagram_secrets, Timestamp now);
   PeerStream(const PeerStream&) = delete;
   PeerStream& operator=(const PeerStream&) = delete;
   ~PeerStream();
@@ -63,6 +63,8 @@ class PeerStream {
   void report_event(ConnectionEvent event) const;
 
   [[nodiscard]] const SocketAddress& get_peer_address() const { return peer_address_; }
+  /// Returns null for a client.
+  [[nodiscard]] DesktopChannel* get_desktop_channel() const { return desktop_channel_.get(); }
   [[nodiscard]] StreamId get_id() const { return stream_id_; }
   [[nodiscard]] const TokenClaims& get_claims() const { return claims_; }
   /// Returns the account of the latest token that named one.
@@ -85,6 +87,7 @@ class PeerStream {
 
   ShardContext& context_;
   StreamId stream_id_;
+  std::unique_ptr<DesktopChannel> desktop_channel_;
   Timestamp activity_time_;
   Timestamp receipt_poll_time_ = kNever;
   std::uint64_t instance_id_ = 0;

@@ -36,7 +36,7 @@ void SessionPeers::handle_stream_opened(StreamId stream_id, const TokenClaims& c
     return;
   }
   SessionPeer& peer = *peers_.emplace_back(
-      new SessionPeer{.stream = {context_, stream_id, flow_id_, claims, key_secret, now}, .secrets = secrets});
+      new SessionPeer{.stream = {context_, stream_id, flow_id_, claims, key_secret, secrets, now}, .secrets = secrets});
   peer.stream.report_event({.kind = ConnectionEventKind::connection_opened});
   if (const std::optional<CloseReason> refusal = peer.stream.check_access(now)) close_peer(peer, *refusal, now);
   close_ended_peers(now);

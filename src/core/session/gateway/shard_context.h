@@ -20,6 +20,8 @@ struct ShardContext {
   BufferPool& pool;
   const FlowScheduler& scheduler;
   GatewayTracer* tracer = nullptr;
+  Timestamp time;                                     // Of the event that the shard is handling.
+  Timestamp ingest_overflow_time = Timestamp::min();  // When the socket of the desktops last dropped a datagram.
   std::mt19937_64 random;
   Encoder encoder;
   GatewayCounters counters;

@@ -90,8 +90,9 @@ std::size_t FakeFleet::get_unsent_size(ConnectionHandle connection_handle) const
   return size;
 }
 
-void FakeFleet::send_datagram(ConnectionHandle /*connection_handle*/, ByteView /*datagram*/, bool /*is_tunnelled*/) {
-  throw std::logic_error("a desktop must not send a datagram");
+/// The fleet blocks UDP, so its streams carry every message unchanged.
+void FakeFleet::send_datagram(ConnectionHandle /*connection_handle*/, ByteView /*datagram*/, bool is_tunnelled) {
+  if (is_tunnelled) throw std::logic_error("a desktop must not tunnel a datagram");
 }
 
 GatewayId FakeFleet::find_gateway_id(ConnectionHandle connection_handle) const {

@@ -67,6 +67,7 @@ void TestPeer::send_stream_message(ConnectionHandle connection_handle, ByteView 
 void TestPeer::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool /*is_tunnelled*/) {
   AeadCipher& cipher = gateway_.connections_[stream_ids_.at(connection_handle)].uplink_cipher;
   const auto header = load_header<ClientHeader>(datagram);
+  if (header.type == DatagramType::ingest) return;  // The stream then carries a desktop's messages unchanged.
   gateway_.send_packet({.stream_id = stream_ids_.at(connection_handle),
                         .is_datagram = true,
                         .bytes = open_datagram(cipher, header.nonce, sizeof(header), datagram)});

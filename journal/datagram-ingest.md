@@ -1,0 +1,63 @@
+# Datagrams between desktop and gateway
+
+## Problem
+
+A light frame cost the gateway an `epoll` event, a `recv` call and, for most frames, a TCP acknowledgment: 17% of its samples.
+Hosts that carry 100,000 packets a second [collapsed under those packets](twelve-hosts.md). And at 10% loss between desktops and
+gateways, TCP's timeouts froze pictures for seconds.
+
+## Design
+
+`IngestChannel` lies below the messages. It numbers each one, sends it in datagrams or on the stream, and restores the order. So no
+other code knows how a message travelled.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What may take datagrams | Every message | Only frames, cursors and updates, unreliably. Each would need its own recovery, and its own order against `Activate` and `LossNotice`. |
+| Order between the two | One sequence; the receiver holds early messages | Repeating the unacknowledged datagrams on the stream before each large frame. It needs no buffer for the stream, but a heavy session would send each cursor twice. |
+| Acknowledgments | The replay window's 64 bits, in every datagram. Each message says how long the peer may wait for a message of its own. | One for each frame, which is what TCP costs. The client path's `Feedback` and `SentHistory`, which keep arrival times and ledger counts for a rate controller. |
+| Repair | In datagrams | On the stream, as the prototype had it. The stream is what stalls under loss. |
+| Large frames under loss | In datagrams, also those that the stream already holds | Leaving them on TCP, which delivers 30 segments a frame [seconds late](ingest-loss-model.md) at 10%. |
+| Path validation | The source must be the stream's IP address, which TCP has validated. A padded probe confirms each direction. | `PathValidator`. It serves clients that change their address, and a desktop does not. |
+| Port | The desktop port | The client port. A desktop may not reach it, and a flood from the internet would then drop frames. |
+| Overflow of the gateway's socket | A flag in each header. The desktop then takes the stream, and neither end counts a loss. | Treating it as loss, which would move large frames into the socket that has just overflowed. |
+
+There is no congestion control beyond a window of 48 datagrams. The encoder's target bounds the rate, and a fragment that is lost
+12 times ends the use of datagrams.
+
+The gateway's health monitor counted TCP's retransmissions and the stalls that they cause. Datagrams repair a loss too quickly for a
+stall, so their exact loss counts now go into the same estimate. A gateway with 10% loss is still left within 3 s.
+
+## Packets
+
+`benchmarks/packet_count.py`, with 100 sessions on two gateways and no offloads. Each cell is packets for each session-second, before
+and after, and includes the standby.
+
+| Sent by the gateways | `idle.csv` | `call_center.csv` | `static.csv` |
+| --- | --- | --- | --- |
+| Frames to the client | 67, 67 | 86, 87 | 0 |
+| Padding | 6.6, 6.6 | 4.4, 7.6 | 0 |
+| Echoes, keepalives and records to the client | 6.9, 6.9 | 6.9, 6.9 | 7.2, 7.1 |
+| Updates to the desktop | 15.8, 15.9 | 15.9, 16.2 | 5.0, 5.9 |
+| TCP acknowledgments to the desktop | 33.8, 0.2 | 34.9, 5.3 | 6.0, 0 |
+| **All** | **130, 97** | **148, 123** | **18.2, 13.0** |
+| Received, all | 88, 90 | 107, 108 | 13.1, 13.1 |
+
+The size limit mattered more than I expected, because Linux acknowledges nearly every segment of a stream that is mostly idle. For
+`call_center.csv`, a limit of 4 datagrams left 14 acknowledgments. A limit of 12 within a budget of 2 Mbps and 100 ms left 19, because
+scrolling exhausts that budget. With a budget of 1 s, 5 remain.
+
+## Loss
+
+Simulated: 30 sessions on 3 gateways that all lose packets from second 4 of 14. Each cell is before, then after.
+
+| Trace | Loss | Smooth seconds, % | Longest freeze, ms | p99 delay, ms | Broken clauses |
+| --- | --- | --- | --- | --- | --- |
+| `call_center.csv` | 1% | 99.4, 100 | 200, 125 | 8.7, 7.8 | 0, 0 |
+| | 10% | 16.4, 99.7 | 2,836, 171 | infinite, 33 | 1, 0 |
+| | 30% | 9.1, 99.7 | 9,996, 209 | infinite, 67 | 3, 0 |
+| `designer.csv` | 1% | 99.4, 99.4 | 223, 223 | 12.0, 9.5 | 0, 0 |
+| | 10% | 9.1, 94.2 | 7,037, 701 | infinite, infinite | 1, 0 |
+| | 30% | 9.1, 94.2 | 10,000, 426 | infinite, 170 | 3, 0 |
+
+A heavy session still freezes once, at the start of the loss. It has sent few datagrams until then, so it learns of the loss late.
