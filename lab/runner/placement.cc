@@ -40,6 +40,10 @@ constexpr double kRelayPeakFactor = 1.5;
 /// Each relay thread has a UDP socket for each gateway. This leaves most of a usual descriptor limit to the sessions.
 constexpr std::uint32_t kMaxRelaySocketCount = 4'096;
 
+/// A gateway's sessions run on about this many spare hosts. A VM's tunnel batches its packets for each peer, so more
+/// peers cost it time. With fewer, one slow host would look like a fault of the gateway; see journal/host-network.md.
+constexpr std::uint32_t kPodHostCount = 12;
+
 PayloadRate compute_mean_rate(const FrameTrace& trace, double size_scale) {
   PayloadBytes total_size;
   for (const TraceFrame& frame : trace.frames) total_size += frame.size;
@@ -102,6 +106,31 @@ std::optional<std::uint32_t> find_gateway_host(const Scenario& scenario, const S
   const auto survivor = std::ranges::find_if_not(gateways, [&](GatewayId id) { return is_killed(scenario, id); });
   return (survivor == gateways.end() ? gateways.front() : *survivor) % host_count;
 }
+
+/// Divides the hosts without a gateway into pods, each of which takes the sessions of some gateways.
+class SpareHosts {
+ public:
+  SpareHosts(const Scenario& scenario, std::uint32_t host_count)
+      : scenario_(scenario),
+        first_index_(scenario.cluster.gateway_count),
+        host_count_(host_count - std::min(host_count, first_index_)),
+        link_counts_(std::clamp(host_count_ / kPodHostCount, 1U, first_index_)) {}
+
+  std::uint32_t assign_host(const SessionPlan& session) {
+    const auto pod_count = static_cast<std::uint32_t>(link_counts_.size());
+    const GatewayId gateway = scenario_.groups[session.group_index].gateway.value_or(
+        rank_session_gateways(session.session_id, scenario_.cluster.gateway_count).front());
+    const std::uint32_t pod_index = gateway % pod_count;
+    const std::uint32_t pod_size = (host_count_ - pod_index + pod_count - 1) / pod_count;
+    return first_index_ + pod_index + (link_counts_[pod_index]++ % pod_size * pod_count);
+  }
+
+ private:
+  const Scenario& scenario_;
+  std::uint32_t first_index_;
+  std::uint32_t host_count_;
+  std::vector<std::uint32_t> link_counts_;  // By pod.
+};
 
 /// Returns whether events signal the group's processes, or its simultaneous frames would delay other groups.
 bool needs_own_processes(const Scenario& scenario, std::size_t group_index) {
@@ -244,15 +273,13 @@ HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_cou
   std::vector<PayloadRate> group_rates(scenario.groups.size());
   std::ranges::transform(scenario.groups, group_rates.begin(), compute_initial_rate);
   std::vector sessions_by_host(host_count, std::vector<std::vector<SessionId>>(scenario.groups.size()));
-  std::size_t spare_link_count = 0;
+  SpareHosts spare_hosts(scenario, host_count);
   std::vector<std::uint32_t> link_hosts;  // A shared access link is modelled on the host of its first session.
   for (const SessionPlan& session : scenario.sessions) {
     if (session.link_index == link_hosts.size()) {
       const bool is_heavy = group_rates[session.group_index] > kMaxLightSessionRate;
       const std::optional<std::uint32_t> host_index = find_gateway_host(scenario, session, host_count, is_heavy);
-      const std::uint32_t gateway_count = scenario.cluster.gateway_count;
-      link_hosts.push_back(host_index ? *host_index
-                                      : gateway_count + (spare_link_count++ % (host_count - gateway_count)));
+      link_hosts.push_back(host_index ? *host_index : spare_hosts.assign_host(session));
     }
     placement.session_hosts.push_back(link_hosts.at(session.link_index));
     sessions_by_host[placement.session_hosts.back()][session.group_index].push_back(session.session_id);

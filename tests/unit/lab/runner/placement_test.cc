@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "core/session/endpoint/gateway_ranking.h"
 #include "support/inline_scenario.h"
 
 namespace vuora {
@@ -47,6 +48,28 @@ groups = [
               testing::ElementsAre(0, 0, 0, 3, 4, 3));
   EXPECT_THAT(compute_placement(scenario, 6, 8, NetworkMode::direct).session_hosts,
               testing::ElementsAre(3, 4, 5, 3, 4, 5));
+}
+
+TEST(HostPlacementTest, SpreadsSessionsOfEachGatewayOverOnePodOfSpareHosts) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 10
+cluster.gateway_count = 30
+groups = [{name = "a", session_count = 7600, trace = "traces/idle.csv"}])");
+  const std::vector<std::uint32_t> hosts = compute_placement(scenario, 68, 4, NetworkMode::direct).session_hosts;
+  std::map<GatewayId, std::set<std::uint32_t>> hosts_by_gateway;
+  std::map<std::uint32_t, int> session_counts;
+  for (SessionId session_id = 0; session_id < hosts.size(); ++session_id) {
+    GatewayId primary = 0;
+    for (GatewayId gateway = 1; gateway < 30; ++gateway) {
+      if (compute_rendezvous_score(session_id, gateway) > compute_rendezvous_score(session_id, primary))
+        primary = gateway;
+    }
+    hosts_by_gateway[primary].insert(hosts[session_id]);
+    ++session_counts[hosts[session_id]];
+  }
+  using testing::AllOf, testing::Each, testing::Ge, testing::Le, testing::Pair;
+  EXPECT_THAT(hosts_by_gateway, Each(Pair(testing::_, testing::SizeIs(AllOf(Ge(12), Le(13))))));
+  EXPECT_THAT(session_counts, AllOf(testing::SizeIs(38), Each(Pair(AllOf(Ge(30), Le(67)), AllOf(Ge(180), Le(220))))));
 }
 
 TEST(HostPlacementTest, KeepsSharedLinkInOneProcessWithoutRelay) {
