@@ -252,6 +252,7 @@ RunAnalysis analyze_run(const RunRecords& run) {
 
   analysis.figures = collect_figures(run, totals, context.rig);
   analysis.tables = build_group_tables(run.scenario, totals.groups);
+  if (!run.scenario.accounts.empty()) analysis.tables.push_back(build_account_table(run.scenario, totals.groups));
   analysis.tables.insert(
       analysis.tables.end(),
       {build_channel_table(run.scenario, totals.channels, totals.groups),

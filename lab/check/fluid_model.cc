@@ -63,23 +63,6 @@ std::vector<bool> find_groups_with_shared_links(const Scenario& scenario) {
 
 }  // namespace
 
-double compute_water_level(std::span<const WeightedDemand> demands, double capacity) {
-  double level = 0;
-  while (true) {
-    double remaining_capacity = capacity;
-    double unsatisfied_weight = 0;
-    for (const WeightedDemand& demand : demands) {
-      const bool is_satisfied = demand.bytes <= level * demand.weight;
-      remaining_capacity -= is_satisfied ? demand.bytes : 0;
-      unsatisfied_weight += is_satisfied ? 0 : demand.weight;
-    }
-    if (unsatisfied_weight == 0) return kInfinity;
-    const double next_level = remaining_capacity / unsatisfied_weight;
-    if (next_level <= level) return level;
-    level = next_level;
-  }
-}
-
 double compute_offered_bytes(const CapturedRow& frame) {
   if (frame.size_bytes > promise::kMaxFrameBytes) return 0;
   const double datagram_count = std::ceil(frame.size_bytes / (promise::kMaxDatagramWireBytes - kMinDatagramOverhead));
@@ -103,6 +86,7 @@ void FluidModel::add_session_flows(const SessionRecords& session, const Exemptio
         {.session = &session,
          .attachment = attachment,
          .weight = static_cast<double>(run_.scenario.groups[session.plan.group_index].weight),
+         .account_index = run_.scenario.groups[session.plan.group_index].account_index,
          .disconnections = find_disconnections(exemptions, attachment),
          .cross_traffic_periods = exemptions.find_intervals(Clause::fair_share, {}, {ExemptionReason::cross_traffic}),
          .queue_drains = exemptions.find_intervals(Clause::fair_share, {}, {ExemptionReason::link_queue_draining}),
@@ -117,6 +101,7 @@ void FluidModel::select_active_flows(Duration now) {
   constexpr Duration kHistoryLength = kFluidStep * std::int64_t{kHistorySize};
   active_flows_.clear();
   flows_by_gateway_.assign(run_.gateways.size(), {});
+  flows_by_account_.assign(run_.gateways.size(), {});
   std::map<std::size_t, std::vector<std::size_t>> flows_by_link;
   for (std::size_t index = 0; index < flows_.size(); ++index) {
     const FluidFlow& flow = flows_[index];
@@ -124,6 +109,7 @@ void FluidModel::select_active_flows(Duration now) {
     if (!interval.intersects({now - (2 * kHistoryLength), now + kHistoryLength})) continue;
     active_flows_.push_back(index);
     flows_by_gateway_[flow.attachment.gateway].push_back(index);
+    if (flow.account_index) flows_by_account_[flow.attachment.gateway][*flow.account_index].push_back(index);
     if (has_shared_links_[flow.session->plan.group_index])
       flows_by_link[flow.session->plan.link_index].push_back(index);
   }
@@ -245,13 +231,15 @@ void FluidModel::serve_gateway(GatewayId gateway, Interval step) {
   demands_.clear();
   for (const std::size_t index : flow_indexes) {
     const FluidFlow& flow = flows_[index];
-    demands_.push_back({std::min(flow.queue, flow.link_allowance), flow.weight});
+    demands_.push_back({std::min(flow.queue, flow.link_allowance), flow.weight, flow.account_index});
   }
-  const double level = compute_water_level(demands_, compute_gateway_capacity(gateway, step));
+  const ShareLevels levels(demands_, run_.scenario.accounts, compute_gateway_capacity(gateway, step),
+                           to_seconds(kFluidStep));
   for (const std::size_t index : flow_indexes) {
     FluidFlow& flow = flows_[index];
     FlowTotals& totals = get_current_totals(index);
-    const double served = std::min({flow.queue, flow.link_allowance, level * flow.weight});
+    const double served =
+        std::min({flow.queue, flow.link_allowance, levels.get_level(flow.account_index) * flow.weight});
     totals.served += served;
     totals.served_in_stall += served * stalled_fraction;
     const double owed = std::min(served, flow.known_allowance);

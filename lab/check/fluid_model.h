@@ -4,6 +4,7 @@
 
 #include "lab/check/check_context.h"
 #include "lab/check/promise_limits.h"
+#include "lab/check/share_levels.h"
 
 namespace vuora {
 
@@ -11,14 +12,6 @@ namespace vuora {
 inline constexpr Duration kFluidStep = 10ms;
 inline constexpr std::int64_t kStepsPerWindow = promise::kShareWindow / kFluidStep;
 inline constexpr std::int64_t kStepsPerDeadline = promise::kFrameDeadline / kFluidStep;
-
-struct WeightedDemand {
-  double bytes = 0;
-  double weight = 1;
-};
-
-/// Returns the weighted max-min allocation per unit of weight, which is infinite if `capacity` meets every demand.
-[[nodiscard]] double compute_water_level(std::span<const WeightedDemand> demands, double capacity);
 
 /// A flow's totals, in wire bytes and in steps. The difference of two describes the period between them.
 struct FlowTotals {
@@ -61,6 +54,7 @@ struct FluidFlow {
   const SessionRecords* session = nullptr;
   Attachment attachment;
   double weight = 1;
+  std::optional<std::size_t> account_index;
   IntervalSet disconnections;  // When a fault keeps it from using any share.
   IntervalSet cross_traffic_periods;
   IntervalSet queue_drains;
@@ -94,6 +88,11 @@ class FluidModel {
   [[nodiscard]] const std::vector<std::vector<std::size_t>>& get_flows_by_gateway() const { return flows_by_gateway_; }
   [[nodiscard]] const std::vector<std::vector<std::size_t>>& get_flows_by_shared_link() const {
     return flows_by_shared_link_;
+  }
+  /// The key is an index into Scenario::accounts.
+  using FlowsByAccount = std::map<std::size_t, std::vector<std::size_t>>;
+  [[nodiscard]] const FlowsByAccount& get_flows_by_account(GatewayId gateway) const {
+    return flows_by_account_[gateway];
   }
 
   /// Returns when the scenario leaves open what `gateway` can carry. The model then divides what it did carry.
@@ -132,6 +131,7 @@ class FluidModel {
   std::vector<std::size_t> active_flows_;
   std::vector<std::vector<std::size_t>> flows_by_gateway_;
   std::vector<std::vector<std::size_t>> flows_by_shared_link_;
+  std::vector<FlowsByAccount> flows_by_account_;               // By gateway.
   std::array<std::vector<FlowTotals>, kHistorySize> history_;  // Cumulative, at the start of each step.
   std::int64_t step_count_ = 0;
   std::vector<WeightedDemand> demands_;

@@ -174,6 +174,32 @@ std::vector<ResultTable> build_group_tables(const Scenario& scenario, std::span<
       build_table("without_late_rig", "Delay and picture without those frames and seconds", add_remainder_row)};
 }
 
+ResultTable build_account_table(const Scenario& scenario, std::span<const GroupStatistics> groups) {
+  std::vector<GroupStatistics> totals(scenario.accounts.size());
+  std::vector<int> session_counts(totals.size());
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    const std::optional<std::size_t> account_index = scenario.groups[index].account_index;
+    if (!account_index) continue;
+    session_counts[*account_index] += scenario.groups[index].session_count;
+    totals[*account_index].offered_bytes += groups[index].offered_bytes;
+    totals[*account_index].shown_bytes += groups[index].shown_bytes;
+    totals[*account_index].wire_bytes += groups[index].wire_bytes;
+  }
+  ResultTable table{"accounts", "Accounts, over all gateways"};
+  const double seconds = to_seconds(scenario.duration - scenario.warmup);
+  for (std::size_t index = 0; index < totals.size(); ++index) {
+    const AccountSettings& account = scenario.accounts[index];
+    table.add_row({{"account", account.name},
+                   {"weight", account.weight},
+                   {"max_mbps", account.max_rate ? Cell(account.max_rate->to_mbps()) : Cell()},
+                   {"sessions", session_counts[index]},
+                   {"offered_mbps", compute_mbps(totals[index].offered_bytes, seconds)},
+                   {"shown_mbps", compute_mbps(totals[index].shown_bytes, seconds)},
+                   {"wire_mbps", compute_mbps(totals[index].wire_bytes, seconds)}});
+  }
+  return table;
+}
+
 MovesByGroup sum_moves(const RunRecords& run, std::span<const std::vector<SessionMove>> moves_by_session) {
   MovesByGroup moves(run.groups.size());
   for (const SessionPlan& session : run.scenario.sessions) {

@@ -1,6 +1,6 @@
 #include "lab/check/share_check.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cmath>
 #include <limits>
@@ -66,6 +66,26 @@ class ShareChecker {
       backlogged_step_counts_[index] =
           has_queue && ahead.offered > ahead.served ? backlogged_step_counts_[index] + 1 : 0;
     }
+    for (const GatewayId gateway : run_.judged_gateways) {
+      for (const auto& [account_index, flow_indexes] : model_.get_flows_by_account(gateway)) {
+        std::int64_t& step_count = account_step_counts_[{gateway, account_index}];
+        step_count = is_account_backlogged(flow_indexes, step) ? step_count + 1 : 0;
+      }
+    }
+  }
+
+  /// The same for an account's flows together, without those that their links limit.
+  [[nodiscard]] bool is_account_backlogged(std::span<const std::size_t> flow_indexes, std::int64_t step) const {
+    bool has_queue = false;
+    double excess_bytes = 0;
+    for (const std::size_t index : flow_indexes) {
+      const FlowTotals current = model_.get_totals(index, step, step + 1);
+      if (current.link_limited_step_count > 0) continue;
+      const FlowTotals ahead = model_.get_totals(index, step, step + kStepsPerDeadline);
+      has_queue |= current.queued_step_count > 0;
+      excess_bytes += ahead.offered - ahead.served;
+    }
+    return has_queue && excess_bytes > 0;
   }
 
   [[nodiscard]] bool is_backlogged(std::size_t index) const {
@@ -127,39 +147,61 @@ class ShareChecker {
     return std::max(totals.sent, entitlement * counted_fraction);
   }
 
-  double compute_window_level(GatewayId gateway, double counted_fraction) {
+  ShareLevels compute_window_levels(GatewayId gateway, double counted_fraction) {
     const auto sent_bytes = static_cast<double>(run_.gateways[gateway].sum_wire_bytes(window_).count);
     double standby_bytes = sent_bytes;
     double repaid_bytes = 0;
     demands_.clear();
     for (const std::size_t index : model_.get_flows_by_gateway()[gateway]) {
-      demands_.push_back({compute_demand(index, counted_fraction), get_flow(index).weight});
+      demands_.push_back(
+          {compute_demand(index, counted_fraction), get_flow(index).weight, get_flow(index).account_index});
       const FlowTotals totals = get_totals(index);
       standby_bytes -= totals.sent;
       if (!is_uplink_limited(index)) repaid_bytes += std::max(totals.sent - totals.served, 0.0);
     }
+    const double seconds = to_seconds(promise::kShareWindow) * counted_fraction;
     // Where the scenario limits a gateway, the shares are of what it does carry. check_gateway_rate judges that total.
     const bool is_limited = run_.scenario.cluster.gateway_core_count ||
                             run_.get_usable_rate(gateway, window_.begin) < run_.get_pacing_rate();
     if (model_.get_unknown_rate_periods(gateway).intersects(window_) || (is_limited && has_uplink_backlog(gateway))) {
-      return compute_water_level(demands_, sent_bytes - standby_bytes);
+      return {demands_, run_.scenario.accounts, sent_bytes - standby_bytes, seconds};
     }
     const double capacity =
         run_.get_pacing_rate().bytes_per_second * to_seconds(promise::kShareWindow) * counted_fraction;
     // Debt repaid to other flows, above the pacing rate, neither lowers nor raises an uplink-limited flow's share.
-    return compute_water_level(demands_, std::clamp(sent_bytes, capacity, capacity + repaid_bytes) - standby_bytes);
+    return {demands_, run_.scenario.accounts, std::clamp(sent_bytes, capacity, capacity + repaid_bytes) - standby_bytes,
+            seconds};
   }
 
+  [[nodiscard]] double get_window_cap(std::size_t account_index) const {
+    return compute_account_cap(run_.scenario.accounts[account_index], to_seconds(promise::kShareWindow));
+  }
+
+  /// A backlog behind an account's `max_mbps` does not count.
   [[nodiscard]] bool has_uplink_backlog(GatewayId gateway) const {
-    return std::ranges::any_of(model_.get_flows_by_gateway()[gateway],
-                               [&](std::size_t index) { return is_uplink_limited(index); });
+    constexpr double kCappedFraction = 0.999;
+    for (const auto& [account_index, flow_indexes] : model_.get_flows_by_account(gateway)) {
+      double served = 0;
+      for (const std::size_t index : flow_indexes) served += get_totals(index).served;
+      if (served < get_window_cap(account_index) * kCappedFraction &&
+          std::ranges::any_of(flow_indexes, [&](std::size_t index) { return is_uplink_limited(index); })) {
+        return true;
+      }
+    }
+    return std::ranges::any_of(model_.get_flows_by_gateway()[gateway], [&](std::size_t index) {
+      return !get_flow(index).account_index && is_uplink_limited(index);
+    });
   }
 
   [[nodiscard]] WireRate sum_demands(GatewayId gateway) const {
     double bytes = 0;
+    std::map<std::size_t, double> account_bytes;
     for (const std::size_t index : model_.get_flows_by_gateway()[gateway]) {
-      bytes += std::max(compute_demand(index, 1), is_link_limited(index) ? 0 : get_totals(index).owed);
+      const std::optional<std::size_t> account_index = get_flow(index).account_index;
+      (account_index ? account_bytes[*account_index] : bytes) +=
+          std::max(compute_demand(index, 1), is_link_limited(index) ? 0 : get_totals(index).owed);
     }
+    for (const auto& [account_index, demand] : account_bytes) bytes += std::min(demand, get_window_cap(account_index));
     return {bytes / to_seconds(promise::kShareWindow)};
   }
 
@@ -211,12 +253,44 @@ class ShareChecker {
   void check_gateway(GatewayId gateway) {
     check_gateway_rate(gateway);
     const std::vector<std::size_t>& flow_indexes = model_.get_flows_by_gateway()[gateway];
-    if (std::ranges::none_of(flow_indexes, [&](std::size_t index) { return is_backlogged(index); })) return;
-    const double level = compute_window_level(gateway, compute_counted_fraction(gateway));
+    const FluidModel::FlowsByAccount& accounts = model_.get_flows_by_account(gateway);
+    if (accounts.empty() && std::ranges::none_of(flow_indexes, [&](std::size_t index) { return is_backlogged(index); }))
+      return;
+    const ShareLevels levels = compute_window_levels(gateway, compute_counted_fraction(gateway));
     for (const std::size_t index : flow_indexes) {
-      if (is_backlogged(index)) check_flow(index, level);
+      if (is_backlogged(index)) check_flow(index, levels.get_level(get_flow(index).account_index));
     }
-    measure_spread(flow_indexes);
+    measure_spread(flow_indexes, std::nullopt);
+    for (const auto& [account_index, account_flow_indexes] : accounts) {
+      check_account(gateway, account_index, account_flow_indexes, levels.get_account_share(account_index));
+      measure_spread(account_flow_indexes, account_index);
+    }
+  }
+
+  /// Judges an account's total against its share while it is backlogged, and otherwise only against its `max_mbps`.
+  void check_account(GatewayId gateway, std::size_t account_index, std::span<const std::size_t> flow_indexes,
+                     double window_share) {
+    double sent = 0;
+    ShareRange service;
+    std::size_t subject_index = flow_indexes.front();
+    for (const std::size_t index : flow_indexes) {
+      const FlowTotals totals = get_totals(index);
+      const ShareRange counted = compute_counted_service(index);
+      sent += totals.sent;
+      // What a link leaves unused is for check_flow and check_shared_link to judge.
+      service.minimum += totals.link_limited_step_count > 0 ? std::min(counted.minimum, totals.sent) : counted.minimum;
+      service.maximum += counted.maximum;
+      if (rig_.get_late_periods(*get_flow(index).session).intersects(get_causal_window())) subject_index = index;
+    }
+    ShareRange share{.maximum = get_window_cap(account_index)};
+    if (account_step_counts_.at({gateway, account_index}) >= kStepsPerWindow) {
+      share = {std::min(window_share, service.minimum), std::max(window_share, service.maximum)};
+    } else if (sent == 0 || std::isinf(share.maximum)) {
+      return;
+    }
+    judge_window(subject_index, sent, sent, share, [&] {
+      return fmt::format("account {:?} on gateway {}", run_.scenario.accounts[account_index].name, gateway);
+    });
   }
 
   void check_flow(std::size_t index, double level) {
@@ -292,11 +366,12 @@ class ShareChecker {
         });
   }
 
-  void measure_spread(std::span<const std::size_t> flow_indexes) {
+  /// Compares the flows of `flow_indexes` that have `account_index`.
+  void measure_spread(std::span<const std::size_t> flow_indexes, std::optional<std::size_t> account_index) {
     std::vector<double> bytes_per_weight;
     double sum = 0;
     for (const std::size_t index : flow_indexes) {
-      if (is_uplink_limited(index)) {
+      if (is_uplink_limited(index) && get_flow(index).account_index == account_index) {
         sum += bytes_per_weight.emplace_back(get_totals(index).sent / get_flow(index).weight);
       }
     }
@@ -316,6 +391,7 @@ class ShareChecker {
   std::vector<IntervalSet> uplink_falls_;  // By gateway.
   FluidModel model_;
   std::vector<std::int64_t> backlogged_step_counts_;  // Consecutive, up to the window's end.
+  std::map<std::pair<GatewayId, std::size_t>, std::int64_t> account_step_counts_;  // The same for each account.
   std::int64_t end_step_ = 0;
   Interval window_;
   std::vector<WeightedDemand> demands_;

@@ -12,6 +12,8 @@ namespace vuora {
 /// Returns the tables frame_delay, picture, message_delay, traffic, losses, left_out and without_late_rig.
 [[nodiscard]] std::vector<ResultTable> build_group_tables(const Scenario& scenario,
                                                           std::span<const GroupStatistics> groups);
+[[nodiscard]] ResultTable build_account_table(const Scenario& scenario, std::span<const GroupStatistics> groups);
+
 struct MoveTotals {
   Distribution gaps;
   std::optional<std::int64_t> max_session_move_count;

@@ -14,6 +14,7 @@
 #include "lab/records/placement_rows.h"
 #include "lab/records/run_directory.h"
 #include "lab/records/start_time.h"
+#include "lab/runner/account_setup.h"
 #include "lab/runner/cleanup_process.h"
 #include "lab/runner/divided_check.h"
 #include "lab/runner/fault_injector.h"
@@ -96,6 +97,7 @@ class Run {
     start_services();
     start_tap();
     start_nodes();
+    configure_accounts(directory_, scenario_, plan_.run, hosts_);
     const MemoryReserve memory_reserve(options_.enable_prefault ? estimate_memory_growth() : 0);
     TableWriter<HostSettingsRow>(directory_, fmt::format("runner-{}", options_.host_index))
         .append_row({options_.host_index, plan_.run.relay.delivers_whole_bursts, memory_reserve.get_size()});

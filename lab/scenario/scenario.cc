@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/protocol/token.h"
 #include "core/session/gateway/gateway_core_config.h"
 #include "lab/scenario/event_reader.h"
 
@@ -37,6 +38,34 @@ ClusterSettings read_cluster(TomlTable table) {
   cluster.ip_version = table.read_boolean("ipv6").value_or(false) ? IpVersion::v6 : IpVersion::v4;
   table.reject_unknown_keys();
   return cluster;
+}
+
+AccountSettings read_account(TomlTable& table, const Scenario& scenario) {
+  AccountSettings account{.name = table.read_string("name").value_or("")};
+  account.weight = table.read_integer("weight", 1, kMaxWeight).value_or(account.weight);
+  if (const auto mbps = table.read_number("max_mbps", kMinRateLimit.to_mbps(), kMaxRateLimit.to_mbps())) {
+    account.max_rate = WireRate::from_mbps(*mbps);
+  }
+  table.reject_unknown_keys();
+  table.require_keys({"name"});
+  if (account.name.empty() || account.name.size() > kMaxAccountSize ||
+      std::ranges::count(scenario.accounts, account.name, &AccountSettings::name) > 0) {
+    table.reject_key("name",
+                     fmt::format("must be unique and have 1 to {} bytes, got {:?}", kMaxAccountSize, account.name));
+  }
+  return account;
+}
+
+void read_account_key(TomlTable& table, Group& group, const Scenario& scenario) {
+  const std::string default_name =
+      group.name.size() <= kMaxAccountSize ? group.name : fmt::format("group-{}", scenario.groups.size());
+  group.account = table.read_string("account").value_or(default_name);
+  if (group.account.size() > kMaxAccountSize) {
+    table.reject_key("account",
+                     fmt::format("must have at most {} bytes, got {}", kMaxAccountSize, group.account.size()));
+  }
+  const auto account = std::ranges::find(scenario.accounts, group.account, &AccountSettings::name);
+  if (account != scenario.accounts.end()) group.account_index = account - scenario.accounts.begin();
 }
 
 void read_encoder_keys(TomlTable& table, Group& group, TraceCache& traces) {
@@ -97,6 +126,7 @@ Group read_group(TomlTable& table, const Scenario& scenario, TraceCache& traces)
   group.name = table.read_string("name").value_or("");
   const std::int64_t max_session_count = kMaxSessionCount - std::ssize(scenario.sessions);
   group.session_count = static_cast<int>(table.read_integer("session_count", 1, max_session_count).value_or(0));
+  read_account_key(table, group, scenario);
   read_encoder_keys(table, group, traces);
   read_session_keys(table, group, scenario);
   TomlTable link_table = table.read_table("link");
@@ -127,6 +157,8 @@ Scenario load_scenario(const std::filesystem::path& path) {
   scenario.duration = read_seconds(root, "duration_s", 0.001, kMaxScenarioSeconds).value_or(0s);
   scenario.warmup = read_seconds(root, "warmup_s", 0, kMaxScenarioSeconds).value_or(scenario.warmup);
   scenario.cluster = read_cluster(root.read_table("cluster"));
+  std::vector<TomlTable> account_tables = root.read_tables("accounts");
+  for (TomlTable& table : account_tables) scenario.accounts.push_back(read_account(table, scenario));
   std::vector<TomlTable> group_tables = root.read_tables("groups");
   std::vector<TomlTable> event_tables = root.read_tables("events");
   root.reject_unknown_keys();
@@ -139,6 +171,11 @@ Scenario load_scenario(const std::filesystem::path& path) {
 
   TraceCache traces;
   for (TomlTable& table : group_tables) add_group(scenario, read_group(table, scenario, traces));
+  for (std::size_t index = 0; index < account_tables.size(); ++index) {
+    if (std::ranges::count(scenario.groups, index, &Group::account_index) > 0) continue;
+    account_tables[index].reject_key(
+        "name", fmt::format("must be the account or the name of a group, got {:?}", scenario.accounts[index].name));
+  }
   scenario.events = read_events(event_tables, scenario, traces);
   return scenario;
 }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "core/protocol/account_settings.h"
 #include "core/protocol/types.h"
 #include "core/scheduler/scheduler_config.h"
 #include "core/transport/transport_config.h"
@@ -61,6 +62,8 @@ struct LinkSettings {
 
 struct Group {
   std::string name;
+  std::string account;                       // That its tokens name.
+  std::optional<std::size_t> account_index;  // In Scenario::accounts, if that has it.
   int session_count = 0;
   std::shared_ptr<const FrameTrace> trace;  // Null if `video` is set.
   std::filesystem::path video;
@@ -146,6 +149,7 @@ struct Scenario {
   Duration duration{};
   Duration warmup = 3s;
   ClusterSettings cluster;
+  std::vector<AccountSettings> accounts;
   std::vector<Group> groups;
   std::vector<Event> events;  // In time order, with repeats expanded.
   std::vector<SessionPlan> sessions;

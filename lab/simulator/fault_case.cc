@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "lab/simulator/account_case.h"
 #include "lab/simulator/bottleneck_case.h"
 #include "lab/simulator/case_writer.h"
 #include "lab/simulator/fleet_case.h"
@@ -216,6 +217,7 @@ class CaseGenerator : private CaseWriter {
 }  // namespace
 
 FaultCase draw_fault_case(std::uint64_t seed) {
+  if (seed >= kFirstAccountSeed && seed < kFirstAccountSeed + kAccountSeedCount) return draw_account_case(seed);
   if (seed >= kFirstFleetSeed) return draw_fleet_case(seed);
   return seed >= kFirstBottleneckSeed ? draw_bottleneck_case(seed) : CaseGenerator(seed).generate_case();
 }

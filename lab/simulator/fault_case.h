@@ -12,6 +12,9 @@ inline constexpr std::uint64_t kFirstWideSeed = 1'000'000'000;
 inline constexpr std::uint64_t kFirstBottleneckSeed = 2'000'000'000'000;
 /// Seeds from here on draw fleets of 5 to 24 gateways, and faults of a zone or of the whole fleet.
 inline constexpr std::uint64_t kFirstFleetSeed = 900'000'000'000'000;
+/// These seeds, within the previous range, draw accounts with weights and caps.
+inline constexpr std::uint64_t kFirstAccountSeed = 950'000'000'000'000;
+inline constexpr std::uint64_t kAccountSeedCount = 1'000'000'000'000;
 
 inline constexpr std::string_view kFaultCaseScenarioName = "scenario.toml";
 

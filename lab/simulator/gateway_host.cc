@@ -70,6 +70,12 @@ AccessDecision GatewayHost::check_claims(const TokenClaims& claims) const {
   return {.weight = claims.weight};
 }
 
+std::optional<AccountSettings> GatewayHost::find_account(std::string_view name) const {
+  const std::vector<AccountSettings>& accounts = context_.scenario.accounts;
+  const auto account = std::ranges::find(accounts, name, &AccountSettings::name);
+  return account != accounts.end() ? std::optional(*account) : std::nullopt;
+}
+
 void GatewayHost::corrupt_log(std::uint64_t seed) {
   auto& files = storage_.get_files();
   if (files.empty()) return;

@@ -25,6 +25,7 @@ class GatewayHost final : public AccessPolicy {
 
   [[nodiscard]] std::optional<ClusterKey> find_key(std::uint32_t key_id) const override;
   [[nodiscard]] AccessDecision check_claims(const TokenClaims& claims) const override;
+  [[nodiscard]] std::optional<AccountSettings> find_account(std::string_view name) const override;
 
  private:
   void corrupt_log(std::uint64_t seed);

@@ -68,10 +68,8 @@ ProtocolClock SessionScript::create_clock() const {
 Token SessionScript::create_token(Timestamp now) const {
   const Group& group = get_group();
   const WallTime issue_time = config.start_wall_time + (now - config.start_time);
-  const std::string account =
-      group.name.size() <= kMaxAccountSize ? group.name : "group-" + std::to_string(plan.group_index);
   return issue_token(config.cluster_key, {.session_id = plan.session_id,
-                                          .account = account,
+                                          .account = group.account,
                                           .role = config.role,
                                           .weight = group.weight,
                                           .issue_time = issue_time,

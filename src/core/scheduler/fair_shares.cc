@@ -13,11 +13,13 @@ constexpr Duration kCatchUpDuration = 30ms;
 
 }  // namespace
 
-void FairShares::update_shares(std::span<const FlowDemand> demands, WireRate pacing_rate, WireRate share_per_weight) {
+void FairShares::update_shares(std::span<const FlowDemand> demands, WireRate pacing_rate, WireRate share_per_weight,
+                               const ParentShare& parent) {
   VUORA_CHECK_INVARIANT(pacing_rate > WireRate{} && share_per_weight > WireRate{});
   pacing_rate_ = pacing_rate;
   share_per_weight_ = share_per_weight;
-  storm_share_per_weight_ = estimate_storm_share_per_weight(demands, pacing_rate);
+  storm_share_per_weight_ =
+      estimate_storm_share_per_weight(demands, std::min(pacing_rate, parent.storm_rate.value_or(pacing_rate)));
   min_weight_ = demands.empty() ? 1 : std::ranges::min_element(demands, {}, &FlowDemand::weight)->weight;
   WireRate max_demand_per_weight;
   WireRate overloaded_rate;
@@ -33,7 +35,8 @@ void FairShares::update_shares(std::span<const FlowDemand> demands, WireRate pac
   }
   used_share_per_weight_ = std::min(share_per_weight, max_demand_per_weight);
   const bool has_conflict = overloaded_rate > WireRate{} && other_count > 0;
-  catch_up_size_ = has_conflict ? overloaded_rate * kCatchUpDuration / other_count : pacing_rate * 1s;
+  const WireBytes catch_up_size = has_conflict ? overloaded_rate * kCatchUpDuration / other_count : pacing_rate * 1s;
+  catch_up_size_ = std::min(catch_up_size, parent.catch_up_size.value_or(catch_up_size));
 }
 
 void FairShares::add_backlogged_weight(std::int64_t weight) {

@@ -2,10 +2,17 @@
 
 #include <algorithm>
 #include <atomic>
+#include <optional>
 
 #include "core/scheduler/max_min.h"
 
 namespace vuora {
+
+/// What the other traffic on the uplink leaves for the flows of an account.
+struct ParentShare {
+  std::optional<WireRate> storm_rate;
+  std::optional<WireBytes> catch_up_size;  // For each flow.
+};
 
 /// The rates that flows can expect from the scheduler, which size their rate targets, queues and turns.
 /// One thread at a time may call update_shares. The other functions are thread-safe.
@@ -14,7 +21,8 @@ class FairShares {
   explicit FairShares(WireRate pacing_rate) { update_shares({}, pacing_rate, pacing_rate); }
 
   /// `demands` are those of all shards, and `share_per_weight` is their max-min level at `pacing_rate`.
-  void update_shares(std::span<const FlowDemand> demands, WireRate pacing_rate, WireRate share_per_weight);
+  void update_shares(std::span<const FlowDemand> demands, WireRate pacing_rate, WireRate share_per_weight,
+                     const ParentShare& parent = {});
   void add_backlogged_weight(std::int64_t weight);
   /// Records how the total weight of a shard's planned flows has changed, and their service beyond virtual time.
   void add_lead_change(std::int64_t weight_change, double weighted_lead_change);

@@ -2,302 +2,134 @@
 
 #include <utility>
 
-#include "core/base/invariant.h"
-
 namespace vuora {
 namespace {
 
-// Amounts of service are in quanta. A quantum is at most 2% of a flow's share of one second.
-
-/// The depth of a flow's bucket. A light flow's holds a full-screen change; see journal/light-flows.md.
-constexpr double kBucketSize = 2;
-constexpr double kLightBucketSize = 5;
-/// It also holds one keyframe, if that is at most this much of the share. The flow's ShareWindow takes the loan back if
-/// a storm follows; see journal/whole-frames.md.
-constexpr WireBytes kKeyframeBucketSize{360'000};
-constexpr Duration kMaxKeyframeBucketDuration = 250ms;
-/// A backlog of this many buckets may be the start of a storm, in which tokens would be service beyond the share.
-constexpr double kMaxBacklogPerBucket = 1.5;
-
-/// How far a tag may trail virtual time after the flow could not send. Between the bursts of other flows, an overloaded
-/// one is served faster than its path permits, so it keeps more while it is blocked.
-constexpr double kMaxCredit = 1;
-constexpr double kMaxBlockedCredit = 4;
-constexpr double kMaxIngestCredit = 2;
-/// The lag at which a rejected frame is sent, and the credit in which the flow keeps that lag for its next frame.
-constexpr double kRejectedLag = 1.65;
-constexpr double kMaxRejectedCredit = 2;
-/// While the workers lack CPU time, frames arrive in batches, and a requested one waits for its read.
-constexpr double kMaxBatchedCredit = 3;
-/// How far virtual time may then advance from the arrival of input that is still unread.
+/// While the workers lack CPU time, virtual time advances at most these quanta from the arrival of unread input.
 constexpr double kMaxUnreadInputLead = 1;
 
-/// How far bulk service may leave tag order. A shard that leads needs a higher balance, so it uses only link time that
-/// the others leave. A briefly preempted shard thus idles no link, and catches up afterwards.
-constexpr double kMaxBatchLead = 1;
-constexpr double kMaxShardLead = 1;
-/// How often a shard that is ahead of another one looks again.
-constexpr Duration kPeerPollInterval = 100us;
-
 /// How far the smallest frame may overdraw the uplink pacer. The overdraft gives priority across shards without waking
-/// them, because the frame does not wait for a balance that backlogged flows keep at zero.
+/// them, because the frame does not wait for a balance that backlogged flows keep at zero. A shard that leads in tag
+/// order needs a balance of up to as much, so it uses only link time that the others leave. A briefly preempted shard
+/// thus idles no link, and catches up afterwards.
 constexpr Duration kMaxPriorityOverdraft = 500us;
-/// An overdraft is a queue on the uplink, which a smaller frame cannot overtake. A backlog of this size gets half.
+/// An overdraft is a queue on the uplink, which a smaller frame cannot overtake. A backlog of these quanta gets half.
 constexpr double kHalfOverdraftBacklog = 0.125;
-
-double get_max_credit(FlowActivity activity, FlowClass flow_class, const LeadPlanner* planner) {
-  if (flow_class == FlowClass::path_limited) return 0;
-  if (activity == FlowActivity::idle) return kMaxIngestCredit;
-  if (flow_class == FlowClass::overloaded && activity != FlowActivity::starved) return kMaxBlockedCredit;
-  const bool may_lag = planner != nullptr && (flow_class == FlowClass::overloaded || planner->has_rejected_frame());
-  return may_lag ? kMaxRejectedCredit : kMaxCredit;
-}
 
 }  // namespace
 
 void FlowScheduler::synchronize_uplink(Timestamp scheduled_time, Timestamp now) {
-  const bool has_unread_input =
-      input_delay_ > 0ns && uplink_.is_batching() && uplink_.get_kind() == SchedulerKind::fair;
-  const VirtualTime max_tag =
-      has_unread_input ? history_.get_value(input_delay_) + (kMaxUnreadInputLead * permit_.quantum) : kNoTag;
+  batch_time_ = now;
+  ShardHead head = ranking_.get_head();
+  if (!accounts_.is_empty()) {
+    accounts_.synchronize_accounts(now);
+    head.head_tag = std::min(head.head_tag, accounts_.get_bulk_key());
+    head.has_ready_flow |= std::min(accounts_.get_priority_key(), accounts_.get_bulk_key()) != kNoTag;
+  }
+  if (input_delay_ > 0ns && uplink_.is_batching() && uplink_.get_kind() == SchedulerKind::fair) {
+    head.max_tag = ranking_.get_past_time(input_delay_) + (kMaxUnreadInputLead * permit_.quantum);
+  }
   const ShardReport report{.sent = std::exchange(batch_size_, {}),
-                           .head_tag = bulk_queue_.empty() ? kNoTag : bulk_queue_.top().key,
-                           .has_ready_flow = !bulk_queue_.empty() || !priority_queue_.empty(),
+                           .head_tag = head.head_tag,
+                           .has_ready_flow = head.has_ready_flow,
                            .scheduled_time = scheduled_time,
-                           .max_tag = max_tag};
-  const SendPermit previous = std::exchange(permit_, uplink_.exchange_report(shard_index_, report, now));
-  VUORA_CHECK_INVARIANT(previous.virtual_time <= permit_.virtual_time && permit_.virtual_time < kNoTag);
-  history_.record_value(permit_.virtual_time, now);
-  batch_tag_ = kNoTag;
-  reference_.now = now;
-  reference_.virtual_time = permit_.virtual_time;
-  reference_.max_lag = kRejectedLag * permit_.quantum;
-  if (now >= step_time_) step_planners();
+                           .max_tag = head.max_tag};
+  permit_ = uplink_.exchange_report(shard_index_, report, now);
+  ranking_.start_batch(permit_, now);
 }
 
 void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
-  VUORA_CHECK_INVARIANT(state.weight > 0 && state.backlog.count >= 0);
-  if (flow_id >= flows_.size()) flows_.resize(flow_id + 1);
-  Flow& flow = flows_[flow_id];
-  flow.weight = state.weight;
   if (state.has_urgent_traffic) urgent_queue_.lower_key(flow_id, 0);
-  if (state.activity != FlowActivity::ready) {
-    flow.is_background = false;
-    flow.lowest_activity = std::min(flow.lowest_activity, state.activity);
-    priority_queue_.erase(flow_id);
-    bulk_queue_.erase(flow_id);
-    return;
+  if (const Account* const account = accounts_.find_account(flow_id); account != state.account) {
+    account != nullptr ? accounts_.remove_flow(flow_id) : ranking_.remove_flow(flow_id);
+    if (state.account != nullptr) accounts_.add_flow(flow_id, *state.account, batch_time_);
   }
-  if (uplink_.get_kind() == SchedulerKind::fair) {
-    refill_tokens(flow, state);
-    update_planner(flow_id, state);
-    enqueue_flow(flow_id, state);
-  } else {
-    const bool was_idle = flow.lowest_activity == FlowActivity::idle;
-    bulk_queue_.lower_key(flow_id, baseline_order_.compute_key(uplink_.get_kind(), flow_id, state, was_idle, flow.tag,
-                                                               uplink_.get_max_turn_size()));
-  }
-  flow.lowest_activity = FlowActivity::ready;
+  state.account != nullptr ? accounts_.update_flow(flow_id, state) : ranking_.update_flow(flow_id, state);
 }
 
 void FlowScheduler::remove_flow(FlowId flow_id) {
   update_flow(flow_id, {});
   urgent_queue_.erase(flow_id);
-  remove_planner(flow_id);
-  // A shard without flows takes no further step, which would withdraw their weight.
-  if (planned_flow_ids_.empty()) uplink_.get_shares().add_lead_change(-std::exchange(published_weight_, 0), 0);
-  flows_[flow_id] = {};
+  ranking_.remove_flow(flow_id);
 }
 
-VirtualTime FlowScheduler::compute_unused_service(const Flow& flow, VirtualTime credit) const {
-  return std::clamp(permit_.virtual_time - credit - flow.tag, 0.0, permit_.virtual_time - flow.refill_time);
-}
-
-/// Service that the flow has not used stays in its tag as credit if the flow was kept from using it. The rest moves
-/// from the tag to the bucket, so the two together never give a flow more than its share.
-void FlowScheduler::refill_tokens(Flow& flow, const FlowState& state) const {
-  const VirtualTime now = permit_.virtual_time;
-  VirtualTime credit = get_max_credit(flow.lowest_activity, state.flow_class, flow.planner.get()) * permit_.quantum;
-  if (flow.lowest_activity <= FlowActivity::starved && credit > 0 && uplink_.is_batching()) {
-    credit = std::max(credit, kMaxBatchedCredit * permit_.quantum);
-  }
-  // A frame that waited for a worker or a stall ranks as if it had arrived in time.
-  if (flow.lowest_activity == FlowActivity::idle)
-    credit = std::min(credit, now - history_.get_value(state.ingest_delay - state.batch_delay));
-  const VirtualTime unused = compute_unused_service(flow, credit);
-  flow.refill_time = now;
-  flow.tag += unused;
-  flow.tokens += unused;
-  if (flow.planner) flow.planner->repay_loan(unused);
-}
-
-void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
-  Flow& flow = flows_[flow_id];
-  const WireBytes size =
-      state.flow_class == FlowClass::path_limited ? std::min(state.backlog, state.path_burst_size) : state.backlog;
-  const VirtualTime backlog = static_cast<double>(size.count) / flow.weight;
-  // One keyframe raises the flow's mean rate before it has left, and background traffic says nothing of its frames.
-  const bool keeps_class = state.flow_class == FlowClass::background ||
-                           (flow.lowest_activity != FlowActivity::idle && backlog < flow.tokens * kMaxBacklogPerBucket);
-  flow.is_light = state.flow_class == FlowClass::light || (flow.is_light && keeps_class);
-  const VirtualTime depth =
-      flow.is_light
-          ? std::max(permit_.light_quantum * kLightBucketSize,
-                     std::min(static_cast<double>(kKeyframeBucketSize.count) / flow.weight, max_keyframe_tokens_))
-          : (permit_.quantum * kBucketSize) + (permit_.share.bytes_per_second * to_seconds(state.batch_delay));
-  const bool is_heavy =
-      (state.flow_class == FlowClass::overloaded && !flow.is_light) || backlog > depth * kMaxBacklogPerBucket;
-  flow.tokens = state.is_path_under_share ? depth : std::min(flow.tokens, is_heavy ? 0 : depth);
-  if (state.batch_delay > 0ns && state.flow_class != FlowClass::light) {
-    // Tokens beyond this batch would be taken from the backlogged flows when the capacity falls.
-    flow.tokens = std::min(flow.tokens, backlog + permit_.quantum);
-  }
-  flow.total_tag = std::max(flow.total_tag, permit_.virtual_time - (kMaxCredit * permit_.quantum));
-  flow.is_background = state.flow_class == FlowClass::background;
-  if (flow.is_background) {
-    priority_queue_.erase(flow_id);
-    bulk_queue_.lower_key(flow_id, flow.total_tag);
-  } else if (backlog < flow.tokens) {
-    bulk_queue_.erase(flow_id);
-    priority_queue_.lower_key(flow_id, backlog);
-  } else {
-    priority_queue_.erase(flow_id);
-    bulk_queue_.lower_key(flow_id, compute_bulk_key(flow));
-  }
-}
-
-VirtualTime FlowScheduler::compute_bulk_key(Flow& flow) const {
-  return flow.planner ? flow.tag - flow.planner->plan_lead(flow.tag, reference_) : flow.tag;
-}
-
-void FlowScheduler::update_planner(FlowId flow_id, const FlowState& state) {
-  Flow& flow = flows_[flow_id];
-  if (!flow.planner) {
-    if (static_cast<double>(state.backlog.count) < kBucketSize * permit_.quantum * flow.weight ||
-        state.flow_class == FlowClass::background || state.flow_class == FlowClass::path_limited) {
-      return;
-    }
-    flow.planner = std::make_unique<LeadPlanner>(flow.tag, reference_);
-    planned_flow_ids_.push_back(flow_id);
-  }
-  flow.flow_class = state.flow_class;
-  flow.planner->set_frame(state.frame, flow.weight);
-  if (state.flow_class == FlowClass::path_limited) remove_planner(flow_id);
-}
-
-void FlowScheduler::remove_planner(FlowId flow_id) {
-  if (std::exchange(flows_[flow_id].planner, nullptr)) std::erase(planned_flow_ids_, flow_id);
-}
-
-VirtualTime FlowScheduler::compute_current_tag(const Flow& flow) const {
-  const double credit = flow.lowest_activity == FlowActivity::idle
-                            ? 0
-                            : get_max_credit(flow.lowest_activity, flow.flow_class, flow.planner.get());
-  return flow.tag + std::max(compute_unused_service(flow, credit * permit_.quantum) - flow.planner->get_loan(), 0.0);
-}
-
-void FlowScheduler::step_planners() {
-  step_time_ = Timestamp{(reference_.now.time_since_epoch() / ShareWindow::kStep + 1) * ShareWindow::kStep};
-  std::erase_if(planned_flow_ids_, [&](FlowId flow_id) {
-    Flow& flow = flows_[flow_id];
-    const bool has_frames = flow.lowest_activity != FlowActivity::idle && !flow.is_background;
-    if (!has_frames && flow.tag + flow.planner->get_loan() <= permit_.virtual_time) flow.planner.reset();
-    return flow.planner == nullptr;
-  });
-  std::int64_t weight = 0;
-  VirtualTime lead_change = 0;
-  for (const FlowId flow_id : planned_flow_ids_) {
-    Flow& flow = flows_[flow_id];
-    weight += flow.weight;
-    lead_change += flow.planner->take_lead_change(compute_current_tag(flow), reference_) * flow.weight;
-  }
-  if (weight != 0 || published_weight_ != 0) {
-    uplink_.get_shares().add_lead_change(weight - std::exchange(published_weight_, weight), lead_change);
-  }
-  reference_.mean_lead = uplink_.get_shares().get_mean_lead();
-  reference_.share = uplink_.get_service_rate(1);
-  max_keyframe_tokens_ = compute_service(uplink_.get_shares().get_storm_share(1), kMaxKeyframeBucketDuration);
-  for (const FlowId flow_id : planned_flow_ids_) {
-    Flow& flow = flows_[flow_id];
-    flow.planner->record_step(compute_current_tag(flow), reference_);
-    if (!flow.is_background && flow.lowest_activity == FlowActivity::ready) {
-      bulk_queue_.change_key(flow_id, compute_bulk_key(flow));
-    }
-  }
+std::pair<const FlowRanking&, FlowId> FlowScheduler::get_ranking(FlowId flow_id) const {
+  if (accounts_.find_account(flow_id) != nullptr) return accounts_.get_ranking(flow_id);
+  return {ranking_, flow_id};
 }
 
 std::optional<WireBytes> FlowScheduler::find_credit(FlowId flow_id, Timestamp deadline) const {
-  if (flow_id >= flows_.size() || !flows_[flow_id].planner) return std::nullopt;
-  const Flow& flow = flows_[flow_id];
-  const VirtualTime tag = std::max(flow.tag, permit_.virtual_time - (kMaxRejectedCredit * permit_.quantum));
-  return WireBytes{static_cast<std::int64_t>(flow.planner->compute_credit(tag, reference_, deadline) * flow.weight)};
+  const auto [ranking, local_id] = get_ranking(flow_id);
+  return ranking.find_credit(local_id, deadline);
 }
 
 bool FlowScheduler::has_rejected_frame(FlowId flow_id, Timestamp deadline) const {
-  return flow_id < flows_.size() && flows_[flow_id].planner && flows_[flow_id].planner->has_rejected_frame(deadline);
+  const auto [ranking, local_id] = get_ranking(flow_id);
+  return ranking.has_rejected_frame(local_id, deadline);
 }
 
-std::optional<ServiceClass> FlowScheduler::find_next_class() const {
-  if (!urgent_queue_.empty()) return ServiceClass::urgent;
-  if (!priority_queue_.empty()) return ServiceClass::priority;
-  if (!bulk_queue_.empty()) return ServiceClass::bulk;
-  return std::nullopt;
+std::optional<FlowScheduler::Head> FlowScheduler::find_head() const {
+  if (!urgent_queue_.empty()) return Head{};
+  const VirtualTime backlog = std::min(ranking_.get_priority_key(), accounts_.get_priority_key());
+  if (backlog != kNoTag) return Head{ServiceClass::priority, backlog, backlog < ranking_.get_priority_key()};
+  const VirtualTime key = std::min(ranking_.get_bulk_key(), accounts_.get_bulk_key());
+  if (key == kNoTag) return std::nullopt;
+  return describe_bulk_head(key, key < ranking_.get_bulk_key());
 }
 
-WireBytes FlowScheduler::get_balance(ServiceClass service_class) const {
+FlowScheduler::Head FlowScheduler::describe_bulk_head(VirtualTime key, bool is_account) const {
+  // An account can take the whole uplink, and the shards would then serve it in turns of one flow's quantum.
+  const VirtualTime quantum =
+      is_account ? std::max(permit_.quantum, permit_.virtual_time - ranking_.get_past_time(kQuantumDuration))
+                 : permit_.quantum;
+  double shard_lead = ranking_.compute_shard_lead(key) / quantum;
+  double batch_lead = ranking_.compute_batch_lead(key) / quantum;
+  if (is_account) {
+    shard_lead = std::max(shard_lead, accounts_.compute_shard_lead());
+    batch_lead = std::max(batch_lead, accounts_.compute_batch_lead());
+  }
+  const bool is_in_order = std::max(shard_lead, batch_lead) <= FlowRanking::kMaxLead && key <= permit_.max_tag;
+  return {ServiceClass::bulk, key, is_account, shard_lead, is_in_order};
+}
+
+WireBytes FlowScheduler::get_balance(const Head& head) const {
   const WireBytes balance = permit_.balance - batch_size_;
-  if (service_class == ServiceClass::urgent) return balance + permit_.pacing_rate * SharedUplink::kUrgentOverdraft;
-  const double fraction = service_class == ServiceClass::priority
-                              ? 1 / (1 + (priority_queue_.top().key / (kHalfOverdraftBacklog * permit_.quantum)))
-                              : -get_head_lead(permit_.peer_tag);
+  if (head.service_class == ServiceClass::urgent) return balance + permit_.pacing_rate * SharedUplink::kUrgentOverdraft;
+  const double fraction = head.service_class == ServiceClass::priority
+                              ? 1 / (1 + (head.key / (kHalfOverdraftBacklog * permit_.quantum)))
+                              : -head.shard_lead;
   return balance + permit_.pacing_rate * fraction * kMaxPriorityOverdraft;
 }
 
-double FlowScheduler::get_head_lead(VirtualTime tag) const {
-  if (uplink_.get_kind() != SchedulerKind::fair) return 0;
-  return std::max(bulk_queue_.top().key - std::max(tag, permit_.virtual_time), 0.0) / permit_.quantum;
-}
-
-bool FlowScheduler::is_head_in_order(ServiceClass service_class) const {
-  return service_class != ServiceClass::bulk ||
-         (get_head_lead(batch_tag_) <= kMaxBatchLead && get_head_lead(permit_.peer_tag) <= kMaxShardLead &&
-          bulk_queue_.top().key <= permit_.max_tag);
-}
-
 std::optional<Turn> FlowScheduler::take_turn() {
-  const std::optional<ServiceClass> next = find_next_class();
-  if (!next || batch_size_ > uplink_.get_max_turn_size() || get_balance(*next).count < 0 || !is_head_in_order(*next)) {
+  const std::optional<Head> head = find_head();
+  if (!head || batch_size_ > uplink_.get_max_turn_size() || get_balance(*head).count < 0 || !head->is_in_order) {
     return std::nullopt;
   }
-  auto& frame_queue = next == ServiceClass::priority ? priority_queue_ : bulk_queue_;
-  const FlowId flow_id = next == ServiceClass::urgent ? urgent_queue_.pop() : frame_queue.top().id;
-  const VirtualTime key = next == ServiceClass::bulk ? bulk_queue_.top().key : 0;
-  priority_queue_.erase(flow_id);
-  bulk_queue_.erase(flow_id);
-  return Turn{flow_id, *next, key};
+  if (head->service_class != ServiceClass::urgent) {
+    return head->is_account ? accounts_.take_turn(head->service_class) : ranking_.take_turn();
+  }
+  const FlowId flow_id = urgent_queue_.pop();
+  accounts_.find_account(flow_id) != nullptr ? accounts_.dequeue_flow(flow_id) : ranking_.dequeue_flow(flow_id);
+  return Turn{flow_id, ServiceClass::urgent};
 }
 
 void FlowScheduler::charge_turn(const Turn& turn, WireBytes size, bool is_backlogged) {
-  Flow& flow = flows_[turn.flow_id];
-  const VirtualTime service = static_cast<double>(size.count) / flow.weight;
-  const VirtualTime spent_tokens = turn.service_class == ServiceClass::priority ? std::min(service, flow.tokens) : 0;
-  flow.tokens -= spent_tokens;
-  if (!flow.is_background) flow.tag += service - spent_tokens;
-  flow.total_tag += service;
-  if (flow.planner) flow.planner->add_loan(spent_tokens);
-  VUORA_CHECK_INVARIANT(service >= 0 && flow.tokens >= 0);
   batch_size_ += size;
-  if (is_backlogged && turn.service_class == ServiceClass::bulk) {
-    batch_tag_ = std::min(batch_tag_, flow.is_background ? flow.total_tag : turn.key + service);
+  if (accounts_.find_account(turn.flow_id) != nullptr) {
+    accounts_.charge_turn(turn, size, is_backlogged);
+  } else {
+    ranking_.charge_turn(turn, size, is_backlogged);
   }
 }
 
 Timestamp FlowScheduler::get_next_turn_time(Timestamp now) const {
-  const std::optional<ServiceClass> next = find_next_class();
-  if (!next) return kNever;
-  if (!is_head_in_order(*next)) return now + kPeerPollInterval;
-  const WireBytes balance = get_balance(*next);
-  return balance.count >= 0 ? now : now + WireBytes{-balance.count} / permit_.pacing_rate + 1us;
+  const Timestamp release_time = std::max(accounts_.get_release_time(), now);
+  const std::optional<Head> head = find_head();
+  if (!head) return release_time;
+  if (!head->is_in_order) return std::min(now + AccountQueues::kPeerPollInterval, release_time);
+  const WireBytes balance = get_balance(*head);
+  return balance.count >= 0 ? now : std::min(now + WireBytes{-balance.count} / permit_.pacing_rate + 1us, release_time);
 }
 
 }  // namespace vuora

@@ -4,6 +4,8 @@
 
 namespace vuora {
 
+class Account;
+
 /// A small integer that the caller assigns, and may reuse after FlowScheduler::remove_flow.
 using FlowId = std::size_t;
 
@@ -33,6 +35,7 @@ struct StartedFrame {
 struct FlowState {
   FlowActivity activity = FlowActivity::idle;
   bool has_urgent_traffic = false;
+  Account* account = nullptr;  // Set while the flow shares as part of an account.
   // The fields below apply to a flow that is ready.
   FlowClass flow_class = FlowClass::normal;
   bool is_path_under_share = false;  // Its path alone keeps it under its share, so it needs no tokens.

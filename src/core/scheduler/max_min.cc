@@ -60,7 +60,9 @@ WireRate estimate_storm_share_per_weight(std::span<const FlowDemand> demands, Wi
   WireRate total_rate;
   double total_weight = 0;
   WireRate rate_weighted_sum;
+  bool has_account = false;
   for (const FlowDemand& demand : demands) {
+    has_account |= demand.account != nullptr;
     total_rate = total_rate + demand.offered_rate;
     total_weight += demand.weight;
     rate_weighted_sum =
@@ -68,7 +70,9 @@ WireRate estimate_storm_share_per_weight(std::span<const FlowDemand> demands, Wi
   }
   if (total_rate == WireRate{}) return capacity;
   const WireRate spare_rate = std::max(capacity - total_rate, WireRate{});
-  return (rate_weighted_sum / total_rate.bytes_per_second) + (spare_rate / (total_weight / 2));
+  const WireRate level = (rate_weighted_sum / total_rate.bytes_per_second) + (spare_rate / (total_weight / 2));
+  // One account can offer most of the total, so its rate is not typical.
+  return has_account ? std::min(level, capacity / (total_weight / 2)) : level;
 }
 
 }  // namespace vuora

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <span>
 
 #include "core/base/units.h"
 
 namespace vuora {
+
+class Account;
 
 struct FlowDemand {
   WireRate rate;
@@ -13,6 +16,7 @@ struct FlowDemand {
   WireRate
       message_rate;  // Of the desktop's cursor, audio and control messages, which go first and are in neither rate.
   WireRate protocol_rate;  // Of the gateway's own echoes, notices and loss probes, which are part of no share.
+  std::shared_ptr<Account> account;  // Set if this is the demand of a configured account, or part of it.
 };
 
 /// Returns the weighted max-min level: a flow's share, which includes its messages, is the lesser of its demand and the

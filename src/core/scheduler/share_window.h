@@ -11,16 +11,15 @@ struct LeadRange {
   VirtualTime max = kNoTag;
 };
 
-/// Returns the service that `share`, which is per unit of weight, gives in `duration`.
-[[nodiscard]] inline VirtualTime compute_service(WireRate share, Duration duration) {
-  return share.bytes_per_second * to_seconds(duration);
-}
-
 /// Records a backlogged flow's lead over the last second. The error of a one-second share is the change of the lead
 /// across that second, so the record gives the leads that keep every such window within its tolerance.
 class ShareWindow {
  public:
   static constexpr Duration kStep = 5ms;
+
+  [[nodiscard]] static Timestamp get_next_step_time(Timestamp now) {
+    return Timestamp{(now.time_since_epoch() / kStep + 1) * kStep};
+  }
 
   /// Windows that start before `now` set no limit.
   ShareWindow(VirtualTime lead, Timestamp now);

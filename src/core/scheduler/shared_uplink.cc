@@ -5,16 +5,6 @@
 namespace vuora {
 namespace {
 
-/// A larger quantum speeds up large frames, but breaks the one-second shares; see journal/scheduler.md.
-constexpr Duration kQuantumDuration = 20ms;
-constexpr WireBytes kMinQuantum{1'600};
-constexpr WireBytes kMaxQuantum{48'000};
-/// A gateway that lacks CPU time loses capacity when a storm starts, so its shares fall further than estimated.
-constexpr double kBatchedQuantumFraction = 0.5;
-
-/// With no bulk flow to follow, virtual time advances at the share, and at this multiple of it while no flow is ready.
-constexpr double kIdleShareRatio = 4;
-
 /// The uplink time that a light frame may wait for one turn of another flow.
 constexpr Duration kMaxTurnDuration = 250us;
 /// Shards can spend the same balance at once, each up to two turns. This keeps their sum within the burst ceiling.
@@ -30,8 +20,8 @@ Duration compute_max_burst(WireRate uplink_rate, Duration turn_duration, std::si
   return 5ms - SharedUplink::kUrgentOverdraft - (2 * static_cast<int>(shard_count) * turn_duration);
 }
 
-FlowCounts count_flows(std::span<const FlowDemand> demands, WireRate share_per_weight) {
-  FlowCounts counts{.total_count = demands.size()};
+FlowCounts count_flows(std::span<const FlowDemand> demands, WireRate share_per_weight, std::size_t total_count) {
+  FlowCounts counts{.total_count = total_count};
   for (const FlowDemand& demand : demands) {
     if (demand.rate > share_per_weight) {
       counts.heavy_weight += demand.weight;
@@ -48,10 +38,11 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
     : kind_(config.kind),
       turn_duration_(std::min(kMaxTurnDuration, kMaxConcurrentTurnDuration / static_cast<int>(shard_count))),
       shares_(config.uplink_rate * UplinkPacer::kPacingFraction),
+      accounts_(shares_, shard_count),
       grant_pacer_(get_pacing_rate(), shard_count, now),
       load_slots_(shard_count),
       pacer_(config, compute_max_burst(config.uplink_rate, turn_duration_, shard_count), now),
-      shards_(shard_count),
+      clock_(shares_, shard_count, now),
       share_time_(now),
       report_time_(now),
       loads_(shard_count),
@@ -69,48 +60,18 @@ std::unique_lock<std::mutex> SharedUplink::lock_pacer() const {
 }
 
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
-  const WireRate share = std::min(shares_.get_storm_share(1), shares_.get_service_rate(1));
-  const WireBytes quantum = std::clamp(share * kQuantumDuration, kMinQuantum, kMaxQuantum);
   const std::unique_lock lock = lock_pacer();
-  const Duration interval = std::max(now - report_time_, 0ns);
-  report_time_ += interval;
+  report_time_ = std::max(report_time_, now);
   sent_ += report.sent;
-  const bool was_busy = ready_shard_count_ > 0;
-  ShardState& shard = shards_[shard_index];
-  if (shard.has_ready_flow) --ready_shard_count_;
-  // An unchanged state must not invalidate its cache line, which every other shard reads.
-  const ShardState state{report.head_tag, report.max_tag, report.has_ready_flow};
-  if (shard != state) shard = state;
-  if (shard.has_ready_flow) ++ready_shard_count_;
-  VirtualTime peer_tag = kNoTag;
-  VirtualTime max_tag = kNoTag;
-  for (const ShardState& other : shards_) {
-    max_tag = std::min(max_tag, other.max_tag);
-    if (&other != &shard) peer_tag = std::min(peer_tag, other.head_tag);
-  }
-  max_tag = std::max(max_tag, virtual_time_);
-
-  if (!has_bulk_flow_)
-    virtual_time_ += share.bytes_per_second * to_seconds(interval) * (was_busy ? 1 : kIdleShareRatio);
-  const VirtualTime head_tag = std::min(peer_tag, report.head_tag);
-  has_bulk_flow_ = head_tag != kNoTag;
-  if (has_bulk_flow_) virtual_time_ = std::max(virtual_time_, head_tag);
-  virtual_time_ = std::min(virtual_time_, max_tag);
-
+  const ServiceOrder order =
+      clock_.exchange_head(shard_index, {report.head_tag, report.max_tag, report.has_ready_flow}, is_batching(), now);
   pacer_.record_cycle(report.scheduled_time, now);
   if (report.sent.count > 0) pacer_.charge_bytes(report.sent, report_time_);
-  pacer_.set_backlogged(ready_shard_count_ > 0, report_time_);
+  pacer_.set_backlogged(clock_.has_ready_flow(), report_time_);
   // Every flow reads it, so an unchanged value must not invalidate its cache line.
   const Duration recent_debt = pacer_.get_recent_debt(report_time_);
   if (recent_debt != recent_debt_.load(std::memory_order_relaxed)) recent_debt_ = recent_debt;
-  return {.balance = pacer_.get_balance(report_time_),
-          .pacing_rate = pacer_.get_pacing_rate(),
-          .share = share,
-          .virtual_time = virtual_time_,
-          .quantum = static_cast<VirtualTime>(quantum.count) * (is_batching() ? kBatchedQuantumFraction : 1),
-          .light_quantum = static_cast<VirtualTime>(quantum.count),
-          .peer_tag = peer_tag,
-          .max_tag = max_tag};
+  return {order, pacer_.get_balance(report_time_), pacer_.get_pacing_rate()};
 }
 
 void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
@@ -127,7 +88,7 @@ void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
     return;
   }
   std::unique_lock pacer_lock = lock_pacer();
-  const bool is_due = ++load_count_ % std::max<std::size_t>(shards_.size() / 2, 1) == 0 ||
+  const bool is_due = ++load_count_ % std::max<std::size_t>(load_slots_.size() / 2, 1) == 0 ||
                       report_time_ >= share_time_ + (kLoadInterval * 3 / 4);
   pacer_lock.unlock();
   if (!is_due) return;
@@ -160,16 +121,19 @@ void SharedUplink::update_shares() {
 
   rate_controller_.update_rate(loads_, sent, now);
   const WireRate pacing_rate = rate_controller_.get_rate();
+  const std::size_t flow_count = demands_.size();
+  const AccountDemands accounts(demands_);
   const WireRate level = kind_ == SchedulerKind::fifo ? pacing_rate : compute_share_per_weight(demands_, pacing_rate);
   shares_.update_shares(demands_, pacing_rate, level);
+  accounts.update_shares(shares_);
   drain_count_ = rate_controller_.get_drain_count();
   offered_rate_ = offered_rate;
   session_start_time_ = rate_controller_.get_cpu_limiter().get_session_start_time();
   batch_policy_ = rate_controller_.get_cpu_limiter().get_batch_policy();
   grant_pacer_.adapt_grant_rate(
-      pacing_rate, delayed_flow_count * 4 > demands_.size() || rate_controller_.get_cpu_limiter().is_congested(now),
+      pacing_rate, delayed_flow_count * 4 > flow_count || rate_controller_.get_cpu_limiter().is_congested(now),
       new_load_count);
-  publish_status(deliverable_rate, count_flows(demands_, level));
+  publish_status(deliverable_rate - accounts.get_excess_rate(), count_flows(demands_, level, flow_count));
   pacer_lock = lock_pacer();
   pacer_.set_pacing_rate(pacing_rate, report_time_);
   // Workers that lack CPU time send unevenly, so they catch up as fast as the uplink permits.
@@ -180,16 +144,16 @@ WireBytes SharedUplink::get_max_turn_size() const {
   return get_pacing_rate() / UplinkPacer::kPacingFraction * turn_duration_;
 }
 
-WireBytes SharedUplink::get_turn_size(std::uint32_t weight) const {
+WireBytes SharedUplink::get_turn_size(WireRate storm_share) const {
   const Duration duration =
       std::clamp(get_batch_policy().get_max_delay(), kMaxTurnDurationAtShare, kMaxBatchedTurnDuration);
-  return std::min(get_max_turn_size(), shares_.get_storm_share(weight) * duration);
+  return std::min(get_max_turn_size(), storm_share * duration);
 }
 
-Duration SharedUplink::get_debt_delay(WireRate offered_rate) const {
+Duration SharedUplink::get_debt_delay(const FairShares& shares, WireRate offered_rate) const {
   const Duration debt = recent_debt_.load(std::memory_order_relaxed);
   if (debt == 0ns || is_batching()) return 0ns;  // While batching, the debt stems from a lack of CPU time.
-  const WireBytes catch_up_size = shares_.get_catch_up_size();
+  const WireBytes catch_up_size = shares.get_catch_up_size();
   return offered_rate * debt > catch_up_size ? debt - catch_up_size / offered_rate : 0ns;
 }
 

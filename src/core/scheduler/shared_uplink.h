@@ -3,11 +3,10 @@
 #include <mutex>
 
 #include "core/base/double_buffer.h"
-#include "core/scheduler/fair_shares.h"
+#include "core/scheduler/account_table.h"
 #include "core/scheduler/grant_pacer.h"
 #include "core/scheduler/pacing_rate_controller.h"
 #include "core/scheduler/uplink_pacer.h"
-#include "core/scheduler/virtual_time.h"
 
 namespace vuora {
 
@@ -19,15 +18,9 @@ struct ShardReport {
   VirtualTime max_tag = kNoTag;  // Service beyond it would pass the flows whose frames the shard has yet to read.
 };
 
-struct SendPermit {
+struct SendPermit : ServiceOrder {
   WireBytes balance;
   WireRate pacing_rate;
-  WireRate share;  // Per unit of weight, in a storm.
-  VirtualTime virtual_time = 0;
-  VirtualTime quantum = 0;        // The unit in which service may lead or trail a flow's share.
-  VirtualTime light_quantum = 0;  // The same for the bucket of a light flow.
-  VirtualTime peer_tag = kNoTag;  // The smallest head tag of the other shards.
-  VirtualTime max_tag = kNoTag;   // The smallest of all shards.
 };
 
 /// Shares one pacing rate, pacer and virtual time among the shards, which makes fairness and pacing gateway-wide.
@@ -47,6 +40,7 @@ class SharedUplink {
 
   [[nodiscard]] FairShares& get_shares() { return shares_; }
   [[nodiscard]] const FairShares& get_shares() const { return shares_; }
+  [[nodiscard]] AccountTable& get_accounts() { return accounts_; }
   [[nodiscard]] GrantPacer& get_grant_pacer() { return grant_pacer_; }
 
   [[nodiscard]] SchedulerKind get_kind() const { return kind_; }
@@ -57,11 +51,11 @@ class SharedUplink {
   }
   [[nodiscard]] bool is_overloaded() const { return offered_rate_.load(std::memory_order_relaxed) > get_pacing_rate(); }
   [[nodiscard]] WireBytes get_max_turn_size() const;
-  /// Returns the size limit of one turn of a flow with `weight`.
-  [[nodiscard]] WireBytes get_turn_size(std::uint32_t weight) const;
+  /// Returns the size limit of one turn of a flow whose share in a storm is `storm_share`.
+  [[nodiscard]] WireBytes get_turn_size(WireRate storm_share) const;
   /// Returns how long the frames of a flow under its share wait while a stall's debt is repaid. If such flows caught up
   /// at once, the overloaded ones would bear the whole debt: 10% of their second if they use 40% of the uplink.
-  [[nodiscard]] Duration get_debt_delay(WireRate offered_rate) const;
+  [[nodiscard]] Duration get_debt_delay(const FairShares& shares, WireRate offered_rate) const;
   [[nodiscard]] BatchPolicy get_batch_policy() const { return batch_policy_.load(std::memory_order_relaxed); }
   /// Returns whether the workers lack CPU time.
   [[nodiscard]] bool is_batching() const { return get_batch_policy().get_max_delay() > 0ns; }
@@ -80,14 +74,6 @@ class SharedUplink {
     bool is_new = false;
   };
 
-  struct ShardState {
-    VirtualTime head_tag = kNoTag;
-    VirtualTime max_tag = kNoTag;
-    bool has_ready_flow = false;
-
-    bool operator==(const ShardState&) const = default;
-  };
-
   [[nodiscard]] std::unique_lock<std::mutex> lock_pacer() const;
   /// These two need `load_mutex_`.
   void update_shares();
@@ -96,6 +82,7 @@ class SharedUplink {
   SchedulerKind kind_;
   Duration turn_duration_;
   FairShares shares_;
+  AccountTable accounts_;
   GrantPacer grant_pacer_;
   std::atomic<WireRate> offered_rate_;
   std::atomic<Duration> recent_debt_;
@@ -107,12 +94,9 @@ class SharedUplink {
 
   alignas(64) mutable std::mutex pacer_mutex_;  // Guards the members up to `sent_`.
   UplinkPacer pacer_;
-  std::vector<ShardState> shards_;
-  std::size_t ready_shard_count_ = 0;
+  ServiceClock clock_;
   std::size_t load_count_ = 0;
   Timestamp share_time_;  // When the shares were last computed.
-  VirtualTime virtual_time_ = 0;
-  bool has_bulk_flow_ = false;
   Timestamp report_time_;
   WireBytes sent_;
 

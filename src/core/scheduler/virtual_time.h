@@ -4,7 +4,7 @@
 #include <array>
 #include <limits>
 
-#include "core/base/time.h"
+#include "core/base/units.h"
 
 namespace vuora {
 
@@ -14,6 +14,11 @@ using VirtualTime = double;
 
 /// The head tag of an empty queue.
 inline constexpr VirtualTime kNoTag = std::numeric_limits<VirtualTime>::infinity();
+
+/// Returns the service that `share`, which is per unit of weight, gives in `duration`.
+[[nodiscard]] inline VirtualTime compute_service(WireRate share, Duration duration) {
+  return share.bytes_per_second * to_seconds(duration);
+}
 
 /// One shard's record of the virtual time in each recent millisecond.
 class VirtualTimeHistory {

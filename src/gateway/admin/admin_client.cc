@@ -37,6 +37,10 @@ Json AdminClient::send_post(const std::string& path, const Json& body) {
   return send_call({"POST", path, format_request_body(body)});
 }
 
+Json AdminClient::send_put(const std::string& path, const Json& body) {
+  return send_call({"PUT", path, format_request_body(body)});
+}
+
 Json AdminClient::send_call(HttpCall call) {
   if (!token_.empty()) call.headers["Authorization"] = "Bearer " + token_;
   const HttpResponse response = client_.send_request(call);

@@ -107,6 +107,23 @@ void add_uplink_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
   metrics.add_value("forgiven_debt_bytes_total", "Debt beyond the 50 ms cap.", uplink.forgiven_debt.count);
 }
 
+void add_account_metrics(MetricList& metrics, const std::vector<AccountStatus>& accounts) {
+  const auto add_accounts = [&](const char* name, const char* help, const auto& get_value) {
+    metrics.add_family(name, help);
+    for (const AccountStatus& account : accounts) {
+      metrics.add_series({{"account", account.settings.name}}, get_value(account));
+    }
+  };
+  add_accounts("account_active_sessions", "Sessions of a configured account whose primary is this gateway.",
+               [](const AccountStatus& account) { return account.session_count; });
+  add_accounts("account_offered_bytes_per_second", "Wire rate that the account's sessions offer.",
+               [](const AccountStatus& account) { return account.offered_rate.bytes_per_second; });
+  add_accounts("account_share_bytes_per_second", "Wire rate that the account's weight and max_mbps permit.",
+               [](const AccountStatus& account) { return account.share.bytes_per_second; });
+  add_accounts("account_sent_bytes_total", "Wire bytes charged to the account's share.",
+               [](const AccountStatus& account) { return account.sent.count; });
+}
+
 void add_queue_delay_histogram(MetricList& metrics, const GatewayCounters& counters) {
   ClientMetric::Histogram histogram{.sample_sum = to_seconds(counters.queue_delay_sum)};
   for (std::size_t index = 0; index < counters.queue_delay_counts.size(); ++index) {
@@ -199,6 +216,7 @@ std::string format_metrics(const GatewaySnapshot& snapshot) {
   add_dial_metrics(metrics, snapshot.dials);
   add_zone_metrics(metrics, snapshot);
   add_uplink_metrics(metrics, snapshot);
+  add_account_metrics(metrics, snapshot.status.accounts);
   add_queue_delay_histogram(metrics, snapshot.status.counters);
   add_frame_metrics(metrics, snapshot.status.counters, snapshot.ledger);
   add_traffic_metrics(metrics, snapshot.ledger);

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "core/base/error.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
 #include "platform/io/key_file.h"
@@ -29,6 +30,15 @@ void print_tokens(Json tokens, const TokenOutput& output) {
   print_json_rows(std::cout, output.format, tokens);
 }
 
+std::string encode_percent(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char byte : text) encoded += fmt::format("%{:02X}", byte);
+  return encoded;
+}
+
+/// JSON would turn NaN and infinity into null, which means no limit.
+Json format_rate_limit(double mbps) { return std::isfinite(mbps) ? Json(mbps) : Json(fmt::to_string(mbps)); }
+
 }  // namespace
 
 void append_cluster_key(const std::filesystem::path& key_file) {
@@ -45,8 +55,7 @@ void request_tokens(AdminClient& client, const TokenRequest& request, const Toke
   if (request.role) body["role"] = get_enum_name(*request.role);
   if (request.weight) body["weight"] = *request.weight;
   if (!request.zone.empty()) body["zone"] = request.zone;
-  // JSON would turn NaN into null, which means no limit.
-  if (request.max_mbps) body["max_mbps"] = std::isnan(*request.max_mbps) ? Json("nan") : Json(*request.max_mbps);
+  if (request.max_mbps) body["max_mbps"] = format_rate_limit(*request.max_mbps);
   print_tokens(client.send_post("/v1/tokens", body), output);
 }
 
@@ -63,13 +72,28 @@ void request_session_change(AdminClient& client, SessionId session_id, std::stri
 }
 
 void print_sessions(AdminClient& client, const std::optional<std::string>& account, TableFormat format) {
-  std::string path = account ? "/v1/sessions?account=" : "/v1/sessions";
-  for (const unsigned char byte : account.value_or("")) path += fmt::format("%{:02X}", byte);
-  const Json report = client.send_get(path);
+  const Json report = client.send_get(account ? "/v1/sessions?account=" + encode_percent(*account) : "/v1/sessions");
   print_json_rows(std::cout, format, report.at("sessions"));
   const Json& unreachable_ids = report.at("unreachable_gateways");
   if (unreachable_ids.empty()) return;
   throw std::runtime_error("the list lacks the sessions of the unreachable gateways " + format_json(unreachable_ids));
+}
+
+Json send_account_change(AdminClient& client, const AccountChange& change) {
+  if (change.name.empty()) throw InputError("the account's name must not be empty");
+  Json body = Json::object();
+  if (change.weight) body["weight"] = *change.weight;
+  if (change.max_mbps) body["max_mbps"] = format_rate_limit(*change.max_mbps);
+  if (change.max_sessions) body["max_sessions"] = *change.max_sessions;
+  return client.send_put("/v1/accounts/" + encode_percent(change.name), body);
+}
+
+void request_account_change(AdminClient& client, const AccountChange& change, TableFormat format) {
+  print_json_rows(std::cout, format, send_account_change(client, change));
+}
+
+void print_accounts(AdminClient& client, TableFormat format) {
+  print_json_rows(std::cout, format, client.send_get("/v1/accounts"));
 }
 
 void request_key_rotation(AdminClient& client, std::optional<std::uint32_t> overlap_s, TableFormat format) {

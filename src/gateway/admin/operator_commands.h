@@ -32,6 +32,18 @@ void request_session_change(AdminClient& client, SessionId session_id, std::stri
 /// Prints the active sessions of the fleet. Then it throws std::runtime_error if a gateway did not answer.
 void print_sessions(AdminClient& client, const std::optional<std::string>& account, TableFormat format);
 
+struct AccountChange {
+  std::string name;
+  std::optional<std::uint32_t> weight;
+  std::optional<double> max_mbps;
+  std::optional<std::uint32_t> max_sessions;
+};
+
+/// Returns the new settings, and prints nothing.
+Json send_account_change(AdminClient& client, const AccountChange& change);
+void request_account_change(AdminClient& client, const AccountChange& change, TableFormat format);
+void print_accounts(AdminClient& client, TableFormat format);
+
 void request_key_rotation(AdminClient& client, std::optional<std::uint32_t> overlap_s, TableFormat format);
 void print_keys(AdminClient& client, TableFormat format);
 void accept_policy_log(AdminClient& client, TableFormat format);

@@ -6,6 +6,7 @@
 
 #include "core/ledger/traffic_states.h"
 #include "core/scheduler/uplink_pacer.h"
+#include "gateway/admin/account_request.h"
 #include "platform/io/address.h"
 
 namespace vuora {
@@ -35,7 +36,7 @@ std::string_view explain_bottleneck(Bottleneck bottleneck) {
       return "Another program fills the queue of the user's access link: stop its download, or enable fair queuing in "
              "the router.";
     case Bottleneck::token_limit:
-      return "The token's max_mbps limits the picture: issue tokens with a higher limit.";
+      return "The max_mbps of the token or of the account limits the picture: raise that limit.";
   }
   return "The desktop sent no frame in the last second.";
 }
@@ -147,7 +148,17 @@ Json describe_gateway(const GatewaySnapshot& snapshot) {
                  {"archive_error", health.archive.current_error},
                  {"archive_backlog_s", to_seconds(health.archive_backlog_age)},
                  {"sessions", Json::array()},
-                 {"ledger", Json::array()}});
+                 {"ledger", Json::array()},
+                 {"accounts", Json::array()}});
+  for (const AccountStatus& account : snapshot.status.accounts) {
+    report["accounts"]
+        .emplace_back(describe_account(account.settings))
+        .update({{"active_sessions", account.session_count},
+                 {"offered_mbps", account.offered_rate.to_mbps()},
+                 {"share_mbps", account.share.to_mbps()},
+                 {"share_per_weight_mbps", account.share_per_weight.to_mbps()},
+                 {"sent_wire_bytes", account.sent.count}});
+  }
   std::map<SessionId, Json> sessions;
   for (const SessionStatus& session : snapshot.status.sessions) {
     sessions[session.session_id] = describe_session_status(session);

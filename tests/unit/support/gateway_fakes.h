@@ -36,7 +36,12 @@ class FakePolicy final : public AccessPolicy {
             .remaining_key_lifetime = claims.key_id == kKey.key_id ? remaining_key_lifetime : std::nullopt};
   }
 
+  [[nodiscard]] std::optional<AccountSettings> find_account(std::string_view name) const override {
+    return account && account->name == name ? account : std::nullopt;
+  }
+
   WallTime wall_time = kNow;
+  std::optional<AccountSettings> account;
   bool accepts_handovers = false;
   std::vector<ClusterKey> keys{kKey};
   std::optional<Duration> remaining_key_lifetime;  // Of kKey.

@@ -38,7 +38,8 @@ void DesktopControl::handle_heartbeat(const DesktopHeartbeat& heartbeat, Timesta
 void DesktopControl::reserve_slot(const ReservationRequest& request, Timestamp now) {
   PeerStream& desktop = peers_.get_desktop()->stream;
   if (flow_ || !desktop.admit_message(PeerChannel::control, sizeof(request), now)) return;
-  desktop.send_message(moves_.reserve_slot(request.move, desktop.get_weight(), now));
+  desktop.send_message(account_.acquire_slot() ? moves_.reserve_slot(request.move, desktop.get_weight(), now)
+                                               : ReservationAnswer{});
 }
 
 void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
@@ -48,8 +49,11 @@ void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
   const bool is_valid = !flow_ && connection != nullptr && connection->is_attached() &&
                         connection->get_gateway_record().identity.connection_id == request.connection_id &&
                         request.epoch > connection->get_client_status().highest_epoch;
-  if (is_valid && moves_.acquire_slot(request.cause, now)) {
-    flow_ = std::make_unique<VideoFlow>(context_, peers_.get_desktop()->stream, *connection, request,
+  update_account(now);
+  if (is_valid && !account_.acquire_slot()) {
+    context_.count_rejection(Rejection::account_full);
+  } else if (is_valid && moves_.acquire_slot(request.cause, now)) {
+    flow_ = std::make_unique<VideoFlow>(context_, peers_.get_desktop()->stream, *connection, account_, request,
                                         peers_.get_max_rate(), now);
     ++context_.counters.activation_counts[request.cause];
     peers_.get_client()->stream.report_event(
@@ -74,10 +78,18 @@ void DesktopControl::request_move_if_needed(Timestamp now) {
     peers_.get_desktop()->stream.send_message(*request);
 }
 
+void DesktopControl::update_account(Timestamp now) {
+  if (peers_.get_desktop() == nullptr) return;
+  const std::string& name = peers_.get_desktop()->stream.get_account();
+  const SessionPeer* const client = peers_.get_client();
+  account_.update_account(name.empty() && client != nullptr ? client->stream.get_account() : name, now);
+}
+
 void DesktopControl::poll_update(Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
   health_.poll_sample(peers_, now);
   moves_.expire_reservation(now);
+  if (!flow_ && !moves_.has_reservation()) account_.release_slot();
   if (connection != nullptr && connection->has_changed_since_checkpoint() && connection->is_attached()) {
     // When the client's feedback is too slow to keep the replication window open, checkpoints must do so alone.
     const bool is_feedback_slow =
@@ -111,6 +123,7 @@ void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_ro
 }
 
 Availability DesktopControl::get_availability(Timestamp now) const {
+  if (!account_.has_room()) return Availability::full;
   const Availability availability = context_.core.get_availability(now, peers_.get_desktop()->stream.get_weight());
   const bool is_refusal = availability == Availability::full || availability == Availability::draining;
   if (is_refusal && moves_.has_kept_slot()) return Availability::congested;

@@ -13,7 +13,12 @@ class DesktopControl final : public SessionPeers::Observer {
  public:
   /// `peers` is not used before the constructor returns.
   DesktopControl(ShardContext& context, SessionPeers* peers, Timestamp now)
-      : context_(context), peers_(*peers), last_update_time_(now), health_(context.core, now), moves_(context.core) {}
+      : context_(context),
+        peers_(*peers),
+        account_(context.core),
+        last_update_time_(now),
+        health_(context.core, now),
+        moves_(context.core) {}
 
   void handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   void reserve_slot(const ReservationRequest& request, Timestamp now);
@@ -22,6 +27,8 @@ class DesktopControl final : public SessionPeers::Observer {
   void refuse_frame(FrameIndex index);
   /// Asks the desktop to move if the gateway is draining or its uplink limits the session. Call it once a second.
   void request_move_if_needed(Timestamp now);
+  /// Follows the account that the tokens name, and its settings. Call it once a second.
+  void update_account(Timestamp now);
 
   /// Sends a SessionUpdate if one is due.
   void poll_update(Timestamp now);
@@ -39,7 +46,10 @@ class DesktopControl final : public SessionPeers::Observer {
  private:
   [[nodiscard]] bool is_active() const override { return flow_ != nullptr; }
   [[nodiscard]] bool is_settled() const override { return !flow_ || flow_->is_settled(); }
-  void handle_desktop_attached(Timestamp now) override { send_update(now); }
+  void handle_desktop_attached(Timestamp now) override {
+    update_account(now);
+    send_update(now);
+  }
   void handle_desktop_detached() override;
   void handle_client_detaching(CloseReason reason, Role closing_role, Timestamp now) override;
   [[nodiscard]] Availability get_availability(Timestamp now) const;
@@ -47,6 +57,7 @@ class DesktopControl final : public SessionPeers::Observer {
 
   ShardContext& context_;
   SessionPeers& peers_;
+  SessionAccount account_;
   std::unique_ptr<VideoFlow> flow_;
   std::optional<LossReason> flow_end_reason_;  // Of the attached desktop's last activation.
   Timestamp update_time_ = kNever;

@@ -179,11 +179,11 @@ FlowDemand EncoderControl::compute_demand(std::uint32_t weight, WireBytes backlo
           .protocol_rate = protocol_rate_};
 }
 
-void EncoderControl::update_rate_target(std::uint32_t weight, WireRate max_rate, Duration queue_delay) {
+void EncoderControl::update_rate_target(WireRate share, WireRate max_rate, Duration queue_delay) {
   const PathStatus& path = connection_.get_path().get_status();
   const WireRate token_rate = subtract_overhead(max_rate * kMaxRateTargetFraction, path.overhead_rate);
-  target_rate_ = compute_rate_target(subtract_messages(context_.core.get_uplink().get_fair_share(weight)),
-                                     std::min(path.sustainable_rate, token_rate), queue_delay);
+  target_rate_ =
+      compute_rate_target(subtract_messages(share), std::min(path.sustainable_rate, token_rate), queue_delay);
   if (const Duration overdue_time = compute_overdue_time(); overdue_time > 0ns && target_rate_ > kMinFrozenTargetRate) {
     const double factor = std::exp2(-to_seconds(overdue_time) / to_seconds(kFrozenTargetHalfLife));
     target_rate_ = std::max(target_rate_ * factor, kMinFrozenTargetRate);

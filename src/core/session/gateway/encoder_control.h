@@ -28,7 +28,7 @@ class EncoderControl {
   [[nodiscard]] WireRate subtract_messages(WireRate share) const { return subtract_overhead(share, message_rate_); }
 
   /// `max_rate` is the limit of the session's tokens.
-  void update_rate_target(std::uint32_t weight, WireRate max_rate, Duration queue_delay);
+  void update_rate_target(WireRate share, WireRate max_rate, Duration queue_delay);
   /// Returns whether the target has fallen too far since take_rate_target to wait for the next regular update.
   [[nodiscard]] bool has_urgent_rate_target() const;
   [[nodiscard]] PayloadRate take_rate_target();

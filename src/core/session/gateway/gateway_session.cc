@@ -238,6 +238,7 @@ void GatewaySession::run_periodic_checks(Timestamp now) {
   periodic_check_time_ = std::max(periodic_check_time_, now - kPeriodicCheckInterval / 2) + kPeriodicCheckInterval;
   peers_.check_access(now);
   peers_.send_membership();
+  control_.update_account(now);
   if (VideoFlow* const flow = get_flow()) flow->update_bottleneck(control_.has_stalled_stream(now), now);
   control_.request_move_if_needed(now);
 }

@@ -296,6 +296,7 @@ void GatewayShard::collect_status(GatewayStatus& status, Timestamp now) const {
   status.availability = context_.core.get_availability(now);
   status.degradation_cause = context_.core.get_health().find_degradation(now);
   status.uplink = context_.core.get_uplink_status(now);
+  if (shard_index_ == 0) status.accounts = context_.core.get_uplink().get_accounts().list_statuses();
   add_counters(context_.counters, status.counters);
   for (const SessionSlot& slot : slots_) {
     if (!slot.session || slot.session->is_empty()) continue;

@@ -113,7 +113,7 @@ void MessageForwarder::send_bulk_to_desktop(const PeerMessage& message, VideoFlo
     context_.count_rejection(Rejection::message_rate_limit);
     return;
   }
-  const WireRate share = context_.core.get_uplink().get_fair_share(desktop.get_weight());
+  const WireRate share = flow.get_fair_share();
   upstream_bulk_limit_.set_rate(std::max(share - flow.get_encoder().get_offered_rate(), kMinUpstreamBulkRate));
   const Traffic traffic = peers_.get_connection()->get_path().compute_message_traffic(message.payload.size());
   upstream_bulk_limit_.charge_bytes(traffic.wire_bytes, now);

@@ -17,6 +17,7 @@ class MovePlanner {
   void expire_reservation(Timestamp now);
   /// Turns the active session's slot into a reservation for the return of its client.
   void keep_slot(Timestamp now);
+  [[nodiscard]] bool has_reservation() const { return reservation_expiry_time_.has_value(); }
   [[nodiscard]] bool has_kept_slot() const { return reservation_expiry_time_ && is_slot_kept_; }
   /// Takes the reserved slot or a free one for an activation, and returns whether there was one. The caller releases
   /// it.

@@ -39,6 +39,7 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
   if (flow == nullptr) return schedule;
 
   schedule.flow.weight = peers_.get_desktop()->stream.get_weight();
+  schedule.flow.account = flow->get_share().get_account().get();
   token_limit_.set_rate(peers_.get_max_rate());
   flow->set_max_rate(token_limit_.get_rate());
   if (demand.bulk_time == kNever && demand.bulk_size.count == 0) {
@@ -65,8 +66,10 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
 }
 
 WireBytes SessionSender::get_turn_size(const VideoFlow* flow) const {
-  const WireBytes size =
-      context_.core.get_uplink().get_turn_size(flow != nullptr ? peers_.get_desktop()->stream.get_weight() : 1);
+  const SharedUplink& uplink = context_.core.get_uplink();
+  const WireBytes size = uplink.get_turn_size(
+      flow != nullptr ? flow->get_share().get_storm_share(peers_.get_desktop()->stream.get_weight())
+                      : uplink.get_shares().get_storm_share(1));
   return size / token_limit_.get_rate() > kTokenLimitDepth ? token_limit_.get_rate() * kTokenLimitDepth : size;
 }
 

@@ -60,11 +60,13 @@ DiscardCause get_discard_cause(LossReason reason) {
 
 }  // namespace
 
-VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection, const Activate& request,
-                     WireRate max_rate, Timestamp now)
+VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection,
+                     const SessionAccount& account, const Activate& request, WireRate max_rate, Timestamp now)
     : context_(context),
       desktop_(desktop),
       connection_(connection),
+      account_(account),
+      share_(context.core.get_uplink()),
       flow_id_(context.stream_flow_ids.at(desktop.get_id())),
       next_frame_index_(request.first_frame_index),
       current_frame_index_(request.first_frame_index),
@@ -81,7 +83,8 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
   connection_.activate_connection(request, *this, now);
   if (request.is_keyframe_next) queue_.expect_answer();
   if (context_.tracer != nullptr) connection_.get_path().enable_send_reports();
-  encoder_.update_rate_target(desktop_.get_weight(), max_rate_, 0ms);
+  share_.select_account(account_.get_account());
+  encoder_.update_rate_target(get_fair_share(), max_rate_, 0ms);
 }
 
 bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now) {
@@ -199,10 +202,10 @@ Timestamp VideoFlow::advance_flow(Timestamp now) {
   const auto forecast = now >= grant_time ? std::optional(get_forecast(now)) : std::nullopt;
   if (queue_delay > kLimitingQueueDelay) bottleneck_signals_.is_rate_limited = true;
   if (backlog.count > 0 && now - current_enqueue_time_ > kLimitingQueueDelay) link_limit_duration_ = kLinkLimitDuration;
-  set_backlogged_weight(backlog >= kMinCountedBacklog && !is_path_stalled_ ? desktop_.get_weight() : 0);
+  share_.set_backlogged_weight(backlog >= kMinCountedBacklog && !is_path_stalled_ ? desktop_.get_weight() : 0);
   // A lower target would not shorten a deliberate delay.
   const Duration deliberate_delay = batching_.get_batch_queue_delay(now) + get_debt_delay();
-  encoder_.update_rate_target(desktop_.get_weight(), std::min(max_rate_, share_limit_), queue_delay - deliberate_delay);
+  encoder_.update_rate_target(get_fair_share(), std::min(max_rate_, share_limit_), queue_delay - deliberate_delay);
   if (forecast) {
     start_delay_.record_grant();
     if (const auto grant = encoder_.poll_grant(queue_, *forecast, get_send_budget())) desktop_.send_message(*grant);
@@ -252,7 +255,7 @@ std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp n
   connection_.get_path().release_frames(reason, now);
   report_losses(now);
   send_desktop_notices();
-  set_backlogged_weight(0);
+  share_.set_backlogged_weight(0);
   if (now >= resume_deadline_) ++context_.counters.slow_resume_count;
   return notices_.get_unacknowledged_notices();
 }
@@ -319,12 +322,6 @@ void VideoFlow::report_losses(Timestamp now) {
 void VideoFlow::send_desktop_notices() {
   for (const LossNotice& notice : desktop_notices_) desktop_.send_common_message(notice);
   desktop_notices_.clear();
-}
-
-void VideoFlow::set_backlogged_weight(std::uint32_t weight) {
-  if (weight == backlogged_weight_) return;
-  context_.core.get_uplink().get_shares().add_backlogged_weight(std::int64_t{weight} -
-                                                                std::exchange(backlogged_weight_, weight));
 }
 
 bool VideoFlow::needs_grant() const {
@@ -409,7 +406,7 @@ FlowControl VideoFlow::take_flow_control(Timestamp now) {
   }
   const SharedUplink& uplink = context_.core.get_uplink();
   control.batch_delays =
-      batching_.select_delays(uplink.get_batch_policy(), uplink.get_shares().get_storm_share(desktop_.get_weight()));
+      batching_.select_delays(uplink.get_batch_policy(), share_.get_storm_share(desktop_.get_weight()));
   return control;
 }
 
@@ -425,10 +422,9 @@ PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
 
 void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestamp now) const {
   constexpr Duration kPathBurstDuration = 4ms;
-  const SharedUplink& uplink = context_.core.get_uplink();
   const PathStatus& path = connection_.get_path().get_status();
-  const WireRate share = uplink.get_fair_share(state.weight);
-  const WireRate storm_share = uplink.get_shares().get_storm_share(state.weight);
+  const WireRate share = share_.get_fair_share(state.weight);
+  const WireRate storm_share = share_.get_storm_share(state.weight);
   state.backlog = started_size + queue_.get_size();
   state.path_burst_size = path.drain_rate * kPathBurstDuration;
   state.ingest_delay = ingest_delay_ - min_ingest_delay_ + batching_.get_frame_delay();
@@ -438,21 +434,19 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
     const WireRate rate = get_planned_rate();
     state.frame = {started_size, queue_.get_started_deadline(), rate, keyframe_timing_.has_large_keyframes(rate, now)};
   }
-  if (path.drain_rate < std::min(uplink.get_service_rate(state.weight), storm_share * 2) * kMaxSlowPathRatio) {
+  if (path.drain_rate < std::min(share_.get_service_rate(state.weight), storm_share * 2) * kMaxSlowPathRatio) {
     state.flow_class = FlowClass::path_limited;
     state.is_path_under_share = path.pacing_rate < share;
   } else if (encoder_.get_offered_rate() > encoder_.subtract_messages(share)) {
     state.flow_class = FlowClass::overloaded;
-  } else if (uplink.is_overloaded() && encoder_.is_light(storm_share)) {
+  } else if (share_.is_overloaded() && encoder_.is_light(storm_share)) {
     state.flow_class = FlowClass::light;
   }
 }
 
 Duration VideoFlow::get_debt_delay() const {
-  const SharedUplink& uplink = context_.core.get_uplink();
-  const Duration delay = uplink.get_debt_delay(encoder_.get_offered_rate());
-  const bool is_exempt = delay == 0ns || (encoder_.is_unresponsive() &&
-                                          encoder_.get_offered_rate() > uplink.get_fair_share(desktop_.get_weight()));
+  const Duration delay = share_.get_debt_delay(encoder_.get_offered_rate());
+  const bool is_exempt = delay == 0ns || (encoder_.is_unresponsive() && encoder_.get_offered_rate() > get_fair_share());
   return is_exempt ? 0ns : delay;
 }
 
@@ -471,17 +465,19 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   constexpr Duration kMaxNormalDelay = 30ms;
   const std::uint32_t drain_count = context_.core.get_uplink().get_drain_count();
   if (std::exchange(uplink_drain_count_, drain_count) != drain_count) connection_.get_path().forget_congestion();
+  share_.select_account(account_.get_account());
   encoder_.update_offered_rates(interval);
   batching_.record_rate(encoder_.get_unsolicited_rate(), interval);
   connection_.get_path().set_unresponsive(encoder_.is_unresponsive());
   FlowDemand& demand =
       load.demands.emplace_back(encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size()));
+  demand.account = share_.get_account();
   // Data of a reliable channel that is waiting would take any share.
   const bool has_channel_backlog = connection_.get_path().get_bulk_queue_size() > 0;
   const WireRate usable_rate = is_path_stalled_ ? WireRate{} : get_rate_limit();
   demand.rate = has_channel_backlog ? usable_rate : std::min(demand.rate, usable_rate);
   demand.offered_rate = std::min(demand.offered_rate, usable_rate);
-  const WireRate share = context_.core.get_uplink().get_fair_share(desktop_.get_weight());
+  const WireRate share = get_fair_share();
   // The link's estimate is a limit only while frames wait: on a static screen, nothing would raise it after a dip.
   link_limit_duration_ = std::max(link_limit_duration_ - interval, 0ns);
   cursor_.set_session_rate(std::min(share, link_limit_duration_ > 0ns ? get_rate_limit() : max_rate_));
@@ -506,11 +502,10 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
 }
 
 void VideoFlow::update_bottleneck(bool has_stalled_ingest, Timestamp now) {
-  const SharedUplink& uplink = context_.core.get_uplink();
   const PathStatus& path = connection_.get_path().get_status();
   const Traffic overflowed = connection_.get_gateway_record().transport.confirmed.overflowed;
   const std::optional<FrameIndex> late_index = connection_.get_client_status().newest_late_index;
-  const WireRate share = uplink.get_fair_share(desktop_.get_weight());
+  const WireRate share = get_fair_share();
   BottleneckSignals signals = std::exchange(bottleneck_signals_, {});
   signals.is_rate_limited |=
       encoder_.is_target_limited() || encoder_.get_offered_rate() > max_rate_ * kNearOverloadFraction;
@@ -519,7 +514,8 @@ void VideoFlow::update_bottleneck(bool has_stalled_ingest, Timestamp now) {
   signals.max_frame_rate = connection_.get_client_status().max_frame_rate;
   signals.is_client_silent = connection_.get_silence(now) > kLimitingClientSilence;
   signals.is_uplink_limited = get_forecast(now).is_uplink_limited;
-  signals.is_token_limited = max_rate_ < std::min(share, path.drain_rate);
+  signals.is_token_limited =
+      max_rate_ < std::min(share, path.drain_rate) || (share_.is_capped() && signals.is_uplink_limited);
   signals.has_cross_traffic = path.has_standing_queue;
   bottleneck_ = find_bottleneck(signals, context_.core.get_uplink_status(now));
   if (signals.is_client_silent) {
@@ -543,12 +539,12 @@ void VideoFlow::collect_status(SessionStatus& status) const {
   const SharedUplink& uplink = context_.core.get_uplink();
   status.bottleneck = bottleneck_;
   status.is_client_silent = !silent_seconds_.empty();
-  status.fair_share = std::min(uplink.get_fair_share(desktop_.get_weight()), get_rate_limit());
+  status.fair_share = std::min(get_fair_share(), get_rate_limit());
   status.offered_rate = encoder_.get_offered_rate();
   status.rate_target = encoder_.get_rate_target();
   status.backlog = get_started_size() + queue_.get_size();
   status.debt = {static_cast<std::int64_t>(static_cast<double>(uplink.get_status().debt.count) *
-                                           uplink.get_shares().get_backlogged_fraction(backlogged_weight_))};
+                                           share_.get_backlogged_fraction())};
 }
 
 }  // namespace vuora

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/scheduler/flow_share.h"
 #include "core/scheduler/keyframe_timing.h"
 #include "core/session/gateway/bottleneck.h"
 #include "core/session/gateway/encoder_control.h"
@@ -7,6 +8,7 @@
 #include "core/session/gateway/keyframe_size_monitor.h"
 #include "core/session/gateway/peer_stream.h"
 #include "core/session/gateway/repeated_messages.h"
+#include "core/session/gateway/session_account.h"
 #include "core/session/gateway/start_delay.h"
 
 namespace vuora {
@@ -16,9 +18,9 @@ inline constexpr WireRate kUnlimitedRate{std::numeric_limits<double>::infinity()
 /// Carries one epoch's frames and cursor from the desktop's stream, through the frame queue, to the client's path.
 class VideoFlow final : private FrameQueue::Observer, private PathSender::Observer {
  public:
-  /// Activates `connection`. It and `desktop` must outlive the flow.
-  VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection, const Activate& request,
-            WireRate max_rate, Timestamp now);
+  /// Activates `connection`. It, `desktop` and `account` must outlive the flow.
+  VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection, const SessionAccount& account,
+            const Activate& request, WireRate max_rate, Timestamp now);
 
   /// `body` points into `storage`. Returns false if the frame is malformed or out of order.
   [[nodiscard]] bool handle_frame(PooledBuffer storage, ByteView body, Timestamp now);
@@ -62,6 +64,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] WireBytes get_queued_size() const { return queue_.get_size(); }
   /// Returns whether a SessionUpdate must not wait for its regular time.
   [[nodiscard]] bool has_urgent_update() const { return encoder_.has_urgent_rate_target(); }
+  [[nodiscard]] const FlowShare& get_share() const { return share_; }
+  [[nodiscard]] WireRate get_fair_share() const { return share_.get_fair_share(desktop_.get_weight()); }
   [[nodiscard]] EncoderControl& get_encoder() { return encoder_; }
   void list_hot_memory(SessionMemory& memory) const {
     memory.visit.add_range(this, sizeof(*this) - sizeof(ReferenceTracker) + sizeof(FrameIndex));
@@ -80,7 +84,6 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void start_frame(Frame frame, Timestamp now);
   void discard_requested_frame(LossReason reason, Timestamp now);
   void report_losses(Timestamp now);
-  void set_backlogged_weight(std::uint32_t weight);
   [[nodiscard]] ServiceForecast get_forecast(Timestamp now) const;
   /// Returns the rate that the flow can expect until a frame's deadline.
   [[nodiscard]] WireRate get_planned_rate() const;
@@ -94,13 +97,10 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   /// Returns when to poll for a grant, or kNever if the flow needs none.
   [[nodiscard]] Timestamp get_grant_time() const;
   /// Returns the part of the fair share that is left for frames.
-  [[nodiscard]] WireRate get_frame_share() const {
-    return encoder_.subtract_messages(context_.core.get_uplink().get_fair_share(desktop_.get_weight()));
-  }
+  [[nodiscard]] WireRate get_frame_share() const { return encoder_.subtract_messages(get_fair_share()); }
   /// The same for the service rate.
   [[nodiscard]] WireRate get_frame_service_rate() const {
-    return encoder_.subtract_messages(
-        std::min(context_.core.get_uplink().get_service_rate(desktop_.get_weight()), share_limit_));
+    return encoder_.subtract_messages(std::min(share_.get_service_rate(desktop_.get_weight()), share_limit_));
   }
   [[nodiscard]] WireBytes get_started_size() const;
   [[nodiscard]] Duration get_send_budget() const;
@@ -112,6 +112,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   ShardContext& context_;
   PeerStream& desktop_;
   ClientConnection& connection_;
+  const SessionAccount& account_;
+  FlowShare share_;
   FlowId flow_id_;
   FrameIndex next_frame_index_;
   FrameIndex current_frame_index_;
@@ -128,7 +130,6 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   Timestamp current_capture_time_;
   Duration ingest_delay_{};  // Of the newest frame, from capture.
   Duration min_ingest_delay_ = kFrameDeadline;
-  std::uint32_t backlogged_weight_ = 0;
   std::uint32_t uplink_drain_count_;
   WireRate max_rate_;
   WireRate confirmed_share_ = kUnlimitedRate;  // The fair share when the client last confirmed a datagram.

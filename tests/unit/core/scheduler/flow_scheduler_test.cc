@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
 namespace vuora {
@@ -18,16 +19,21 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     FlowClass flow_class = FlowClass::normal;
     StartedFrame frame;
     Duration ingest_delay{};
+    std::shared_ptr<Account> account;
   };
+
+  static constexpr WireBytes kEndlessBacklog{1'000'000'000'000};
 
   void SetUp() override {
     for (std::size_t index = 0; index < GetParam(); ++index) schedulers_.emplace_back(uplink_, index);
   }
 
-  FlowId add_flow(std::uint32_t weight, WireBytes backlog = {1'000'000'000'000}) {
+  FlowId add_flow(std::uint32_t weight, WireBytes backlog = kEndlessBacklog, std::shared_ptr<Account> account = {}) {
     // Most flows are on shard 0, so that equal shard rates would be unfair.
-    flows_.push_back(
-        {.shard_index = random_() % 2 == 0 ? 0 : random_() % GetParam(), .weight = weight, .backlog = backlog});
+    flows_.push_back({.shard_index = random_() % 2 == 0 ? 0 : random_() % GetParam(),
+                      .weight = weight,
+                      .backlog = backlog,
+                      .account = std::move(account)});
     schedulers_[flows_.back().shard_index].synchronize_uplink(now_, now_);
     update_flow(flows_.size() - 1);
     return flows_.size() - 1;
@@ -37,11 +43,35 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     const ModelFlow& flow = flows_[flow_id];
     schedulers_[flow.shard_index].update_flow(flow_id,
                                               {.activity = flow.backlog.count > 0 ? activity : FlowActivity::idle,
+                                               .account = flow.account.get(),
                                                .flow_class = flow.flow_class,
                                                .weight = flow.weight,
                                                .backlog = flow.backlog,
                                                .ingest_delay = flow.ingest_delay,
                                                .frame = flow.frame});
+  }
+
+  /// Adds an account with one backlogged flow for each of `weights`.
+  std::shared_ptr<Account> add_account(const AccountSettings& settings, const std::vector<std::uint32_t>& weights) {
+    std::shared_ptr<Account> account = uplink_.get_accounts().find_or_create_account(settings.name, now_);
+    account->set_settings(settings, now_);
+    for (const std::uint32_t weight : weights) add_flow(weight, kEndlessBacklog, account);
+    ShardLoad load;
+    for (const ModelFlow& flow : flows_) {
+      const WireRate rate = uplink_.get_pacing_rate();
+      load.demands.push_back({.rate = rate, .weight = flow.weight, .offered_rate = rate, .account = flow.account});
+    }
+    for (std::size_t index = 0; index < GetParam(); ++index) uplink_.set_load(0, load);
+    return account;
+  }
+
+  void expect_rates(const std::vector<double>& expected_mbps) {
+    run_for(200ms);
+    run_for(1s);
+    for (std::size_t index = 0; index < expected_mbps.size(); ++index) {
+      EXPECT_NEAR((flows_[index].sent / Duration{1s}).to_mbps(), expected_mbps[index], expected_mbps[index] * 0.03)
+          << "flow " << index;
+    }
   }
 
   void run_for(Duration duration) {
@@ -66,7 +96,7 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
   Timestamp now_{1s};
   SharedUplink uplink_{{.uplink_rate = WireRate::from_mbps(1'000)}, GetParam(), now_};
   std::mt19937 random_{11};
-  std::vector<FlowScheduler> schedulers_;
+  std::deque<FlowScheduler> schedulers_;
   std::vector<ModelFlow> flows_;
 };
 
@@ -82,6 +112,43 @@ TEST_P(FlowSchedulerTest, SplitsPacingRateByWeightInEverySecond) {
       const double expected_mbps = 960.0 * flow.weight / total_weight;
       EXPECT_NEAR((flow.sent / Duration{1s}).to_mbps(), expected_mbps, expected_mbps * 0.02);
     }
+  }
+}
+
+TEST_P(FlowSchedulerTest, AccountSharesAsOneFlowAndDividesByItsFlowsWeights) {
+  add_flow(1);
+  add_account({"small", 1}, {1});
+  add_account({"large", 2}, {1, 1, 1, 1, 2, 6});
+  expect_rates({240, 240, 40, 40, 40, 40, 80, 240});
+}
+
+TEST_P(FlowSchedulerTest, CappedAccountLeavesTheRestAndFollowsItsSettings) {
+  add_flow(1);
+  add_account({"capped", 9, WireRate::from_mbps(120)}, {1, 1, 2});
+  expect_rates({840, 30, 30, 60});
+  add_account({"capped", 3}, {});
+  expect_rates({240, 180, 180, 360});
+}
+
+TEST_P(FlowSchedulerTest, FlowsJoinAndLeaveAnAccountWhileBacklogged) {
+  for (int index = 0; index < 3; ++index) add_flow(1);
+  for (const bool is_configured : {true, false, true}) {
+    for (const FlowId flow_id : {1, 2}) {
+      flows_[flow_id].account = is_configured ? add_account({"acme"}, {}) : nullptr;
+      update_flow(flow_id);
+    }
+    expect_rates(is_configured ? std::vector<double>{480, 240, 240} : std::vector<double>{320, 320, 320});
+  }
+}
+
+TEST_P(FlowSchedulerTest, SmallFrameOvertakesTheBacklogOfItsOwnCappedAccount) {
+  for (int index = 0; index < 20; ++index) add_flow(1);
+  const std::shared_ptr<Account> account = add_account({"acme", 9, WireRate::from_mbps(100)}, {1, 1, 1, 1});
+  for (int trial = 0; trial < 50; ++trial) {
+    run_for(7ms);
+    const FlowId light_flow_id = add_flow(1, WireBytes{10'000}, account);
+    run_for(700us);
+    ASSERT_EQ(flows_[light_flow_id].backlog.count, 0);
   }
 }
 

@@ -49,6 +49,23 @@ TEST(ShareCheckTest, AllowsTenPercentAroundWeightedShare) {
   EXPECT_EQ(judge_loads("weight = 3", {{90, 74.5}, {90, 21.5}}), "fair_share");
 }
 
+TEST(ShareCheckTest, JudgesSessionsByTheirAccountsShare) {
+  const std::string keys = "[[accounts]]\nname = 'a'\nweight = 3";
+  EXPECT_EQ(judge_loads(keys, {{90, 36}, {90, 36}, {90, 24}}), "");
+  EXPECT_EQ(judge_loads(keys, {{90, 32}, {90, 32}, {90, 32}}), "fair_share");
+  EXPECT_EQ(judge_loads(keys, {{90, 40}, {90, 32}, {90, 24}}), "fair_share");
+  EXPECT_EQ(judge_loads(keys, {{5, 6}, {90, 66}, {90, 24}}), "");
+}
+
+TEST(ShareCheckTest, HoldsAccountWithinTenPercentOfItsCap) {
+  const std::string keys = "[[accounts]]\nname = 'a'\nmax_mbps = 20";
+  EXPECT_EQ(judge_loads(keys, {{30, 10}, {30, 10}, {5, 6}}), "");
+  EXPECT_EQ(judge_loads(keys, {{30, 8.8}, {30, 8.8}, {5, 6}}), "fair_share");
+  // No session is backlogged, so only the account's total shows the excess.
+  EXPECT_EQ(judge_loads(keys, {{5, 10.8}, {5, 10.8}, {5, 6}}), "");
+  EXPECT_EQ(judge_loads(keys, {{5, 11.2}, {5, 11.2}, {5, 6}}), "fair_share");
+}
+
 TEST(ShareCheckTest, FailsEqualSharesThatLeaveTheUplinkIdle) {
   EXPECT_EQ(judge_loads("", {{90, 42}, {90, 42}}), "fair_share gateway_rate");
 }

@@ -87,6 +87,10 @@ TEST_F(ScenarioTest, NamesLineKeyAndRangeOfImpossibleValue) {
   const std::string event = "[[events]]\nat_s = 1\n";
   for (const std::pair<std::string, std::string>& example : std::vector<std::pair<std::string, std::string>>{
            {"weight = 0", "s.toml:7: groups.weight must be an integer from 1 to 100, got 0"},
+           {"[[accounts]]\nname = 'b'", R"(:8: accounts.name must be the account or the name of a group, got "b")"},
+           {"[[accounts]]\nname = 'a'\n[[accounts]]\nname = 'a'", ":10: accounts.name must be unique"},
+           {"[[accounts]]\nname = 'a'\nmax_mbps = 0", ":9: accounts.max_mbps must be a number from 0.5 to"},
+           {"account = '" + std::string(65, 'a') + "'", ":7: groups.account must have at most 64 bytes, got 65"},
            {"gateway = 2", ":7: groups.gateway must be an integer from 0 to 1"},
            {"wieght = 2", ":7: groups.wieght is an unknown key"},
            {"[groups.link]\nloss = 1", ":8: groups.link.loss is an unknown key"},

@@ -20,6 +20,7 @@ constexpr std::uint64_t kFixedSeedCount = 40;
 constexpr std::uint64_t kWideSeedCount = 10;
 constexpr std::uint64_t kBottleneckSeedCount = 60;
 constexpr std::uint64_t kFleetSeedCount = 20;
+constexpr std::uint64_t kReplayedAccountSeedCount = 20;
 /// It takes about 50 s in the release build, and TSan makes a simulation 25 times as slow.
 constexpr std::uint64_t kSlowestSeed = kFirstBottleneckSeed + 19;
 
@@ -77,6 +78,9 @@ INSTANTIATE_TEST_SUITE_P(Bottleneck, FaultSeedTest,
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Fleet, FaultSeedTest, testing::Range(kFirstFleetSeed, kFirstFleetSeed + kFleetSeedCount),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Account, FaultSeedTest,
+                         testing::Range(kFirstAccountSeed, kFirstAccountSeed + kReplayedAccountSeedCount),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Regression, FaultSeedTest, testing::ValuesIn(read_regression_seeds()),
                          testing::PrintToStringParamName());
 
@@ -100,7 +104,8 @@ TEST(FaultCaseTest, EveryKnownFailureIsReplayed) {
     const std::uint64_t seed = std::stoull(words.front());
     const bool is_in_range = seed <= kFixedSeedCount || seed - kFirstWideSeed < kWideSeedCount ||
                              seed - kFirstBottleneckSeed < kBottleneckSeedCount ||
-                             seed - kFirstFleetSeed < kFleetSeedCount;
+                             seed - kFirstFleetSeed < kFleetSeedCount ||
+                             seed - kFirstAccountSeed < kReplayedAccountSeedCount;
     EXPECT_TRUE(is_in_range || read_regression_seeds().contains(seed)) << "add " << seed << " to regressions.txt";
   }
 }
