@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from access_links import COMPARISONS, Target
+from hard_link_cases import define_hard_cases
 from link_target_cases import EVERY_GROUP, TRACE_DIRECTORY, Case, define_cases
 from run_results import VUORA, Run, print_table
 from scenario_runs import SampledRun, load_scenario_file
@@ -79,6 +80,7 @@ def main() -> int:
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.jobs) as executor:
         cases = define_cases(Path(directory), arguments.capacity_traces)
+        cases |= define_hard_cases(Path(directory), arguments.capacity_traces)
         if unknown_names := set(arguments.cases) - set(cases):
             parser.error(f"unknown cases {sorted(unknown_names)}; expected any of {list(cases)}")
         for path in arguments.scenario_directory.rglob("*.toml") if arguments.scenario_directory else []:

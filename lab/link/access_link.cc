@@ -5,8 +5,6 @@
 namespace vuora {
 namespace {
 
-/// Part of the definition of `reorder_percent`.
-constexpr Duration kReorderDelay = 5ms;
 /// The part of a wire size that does not count against the MTU.
 constexpr WireBytes kEthernetOverhead{38};
 
@@ -26,7 +24,10 @@ AccessLink::DatagramResult AccessLink::send_datagram(WireBytes size, Timestamp a
   DatagramResult result{.due_time = add_delay(settings, departure_time)};
   result.is_reordered = impairment_.draw_event(settings.reorder_percent);
   result.is_duplicated = impairment_.draw_event(settings.duplicate_percent);
-  if (result.is_reordered) result.due_time += kReorderDelay;
+  if (result.is_reordered) {
+    result.due_time +=
+        is_upstream_ ? settings.upstream_reorder_delay.value_or(settings.reorder_delay) : settings.reorder_delay;
+  }
   return result;
 }
 

@@ -53,6 +53,8 @@ struct LinkSettings {
   double loss_percent = 0;
   double loss_burst_length = 1;
   double reorder_percent = 0;
+  Duration reorder_delay = 5ms;
+  std::optional<Duration> upstream_reorder_delay;  // `reorder_delay` if unset.
   double duplicate_percent = 0;
   Duration hold{};
   Duration hold_interval{};

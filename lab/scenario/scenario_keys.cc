@@ -85,6 +85,8 @@ LinkSettings read_link_keys(TomlTable& table, LinkSettings link, TraceCache& tra
   link.loss_percent = table.read_number("loss_percent", 0, 100).value_or(link.loss_percent);
   link.loss_burst_length = table.read_number("loss_burst_length", 1, 10'000).value_or(link.loss_burst_length);
   link.reorder_percent = table.read_number("reorder_percent", 0, 100).value_or(link.reorder_percent);
+  link.reorder_delay = read_milliseconds(table, "reorder_ms", 0, 1'000).value_or(link.reorder_delay);
+  if (const auto delay = read_milliseconds(table, "upstream_reorder_ms", 0, 1'000)) link.upstream_reorder_delay = delay;
   link.duplicate_percent = table.read_number("duplicate_percent", 0, 100).value_or(link.duplicate_percent);
   link.hold = read_milliseconds(table, "hold_ms", 0, 60'000).value_or(link.hold);
   link.hold_interval = read_milliseconds(table, "hold_interval_ms", 0, 3'600'000).value_or(link.hold_interval);
