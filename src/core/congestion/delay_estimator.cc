@@ -60,6 +60,7 @@ DelayEstimator::DelayEstimator() : base_(kBasePeriod), return_base_(kBasePeriod)
 }
 
 void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate, Timestamp now) {
+  reordering_ = std::min(report.reordering, kMaxJitter);
   update_base_delay(report, peak_rate, now);
   is_spacing_even_ = now < even_spacing_time_ + kEvenSpacingLifetime;
   queue_delay_ = foreign_queue_delay_ = kMaxQueueDelay;
@@ -97,9 +98,10 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
 WireRate DelayEstimator::compute_min_rate(WireBytes size, Timestamp send_time, Timestamp arrival_time) const {
   if (size < kMinTimedSize) return {};
   const BaseDelay& base = base_.get_value();
+  // Some of `size` may have arrived `reordering_` after the sample's last datagram.
   const Duration elapsed = std::clamp(compute_excess_delay(send_time, arrival_time), 0ns, kMaxQueueDelay) +
                            base_increase_ + (kMinTimingError / 2) +
-                           from_seconds(to_seconds(get_timing_error()) * kBaseErrorFraction);
+                           std::max(from_seconds(to_seconds(get_timing_error()) * kBaseErrorFraction), reordering_);
   // The base delay hides the transmission of its own burst, which took less than the round trip.
   return std::max((size - base.size) / elapsed, size / (elapsed + get_min_round_trip()));
 }
@@ -193,6 +195,7 @@ void DelayEstimator::update_errors() {
   jitter_ = std::max(
       std::clamp(compression_maxima_[0], low, high),
       is_spacing_even_ ? std::min(return_range_.get_range(), forward_range_.get_range()) : return_range_.get_range());
+  jitter_ = std::max(jitter_, reordering_);
   timing_error_ = kMinTimingError + std::max(jitter_, forward_range_.get_range());
 }
 

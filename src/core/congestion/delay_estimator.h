@@ -36,6 +36,8 @@ class DelayEstimator {
   [[nodiscard]] Duration get_mean_foreign_delay() const { return mean_foreign_delay_; }
   /// Returns the range of the delay that no queue causes.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
+  /// Returns by how much datagrams often overtake each other, or 0. The jitter includes it.
+  [[nodiscard]] Duration get_reordering() const { return reordering_; }
   /// Returns the error of an interval between two arrivals, which other traffic's bursts also raise.
   [[nodiscard]] Duration get_timing_error() const { return timing_error_; }
   /// Returns whether several recent datagrams waited in a queue that held none of this flow's.
@@ -80,6 +82,7 @@ class DelayEstimator {
   Duration base_increase_{};  // By which the base delay may be too high.
   Timestamp base_increase_time_ = Timestamp::min();
   Duration jitter_{};
+  Duration reordering_{};
   Duration timing_error_{};
   Duration queue_delay_{};
   Duration foreign_queue_delay_{};

@@ -35,6 +35,7 @@ struct DeliveryReport {
   WireBytes covered_size;    // Of the newly covered datagrams, whether they arrived or not.
   WireBytes in_flight_size;  // Of the datagrams that no report has covered yet.
   Duration return_delay{};   // Of the report itself, less the unknown clock offset.
+  Duration reordering{};     // By which a recent datagram followed one that was sent after it.
   bool ends_train = false;   // No later datagram of the last sample's train is in flight.
   bool ends_probe = false;   // No datagram of a capacity probe is unsent or in flight.
 };

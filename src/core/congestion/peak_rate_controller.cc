@@ -127,13 +127,15 @@ void PeakRateController::add_report(const DeliveryReport& report, const DelayEst
   if (get_rate() < previous_rate) unproven_gain_ = std::max(unproven_gain_ * (get_rate() / previous_rate), 1.0);
   if (has_fallen_) {
     bucket_tester_.handle_fall();
-    rise_tester_.handle_fall(now);
+    rise_tester_.schedule_test(now);
   }
+  const bool was_testing = rise_tester_.is_testing();
   if (const WireRate tested_rate = rise_tester_.add_report(report, delays, now);
       tested_rate > get_rate() / unproven_gain_) {
     filter_.set_rate(std::max(get_rate(), tested_rate));
     unproven_gain_ = get_rate() / tested_rate;
   }
+  if (was_testing && !rise_tester_.is_testing()) is_startup_test_due_ = false;
   highest_rate_ = std::max(highest_rate_, get_rate() / unproven_gain_);
   for (const DeliverySample& sample : report.samples) {
     if (!sample.is_probe && sample.size >= kMinTimedSize) frame_time_ = now;
@@ -159,6 +161,8 @@ WireBytes PeakRateController::continue_probing(const DeliveryReport& report, con
                             : prober_.get_proven_rate();
   filter_.set_rate(rate > WireRate{} ? rate : kLightFlowRateLimit);
   is_probing_ = false;
+  is_startup_test_due_ = delays.get_reordering() > 0ns;
+  if (is_startup_test_due_) rise_tester_.schedule_test(report_time_);
   if (saturated_rate == WireRate{})
     bucket_tester_.schedule_test(min_line_rate_, report_time_ + remaining_time, report_time_);
   return {};
@@ -245,6 +249,7 @@ bool PeakRateController::needs_rise_test(const DelayEstimator& delays, const Bud
   if (is_shaped() || budget.is_unresponsive || budget.is_volatile || report_time_ > frame_time_ + 1s) return false;
   // Jitter also hides other flows' frames, so a share limit may be the only sign of flows that a test would displace.
   if (budget.share_limit < kMaxCapacity) return false;
+  if (is_startup_test_due_ && get_rate() < kMaxRiseTestRate) return rise_tester_.is_testing() || !has_other_flows(delays);
   if (get_rate() / unproven_gain_ >= std::min(highest_rate_ * kRegainedFraction, kMaxRiseTestRate)) return false;
   if (rise_tester_.is_testing()) return true;
   const bool is_light = budget.delivery_rate * 4 < get_rate();

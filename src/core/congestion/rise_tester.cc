@@ -48,7 +48,7 @@ WireRate RiseTester::add_report(const DeliveryReport& report, const DelayEstimat
   return rate;
 }
 
-void RiseTester::handle_fall(Timestamp now) {
+void RiseTester::schedule_test(Timestamp now) {
   step_time_ = kNever;
   fall_time_ = now;
   due_time_ = now + kMinTestInterval;

@@ -10,8 +10,8 @@ class RiseTester {
  public:
   /// Returns the rate that `report` proves by ending a step, or 0. `delays` must have seen `report`.
   [[nodiscard]] WireRate add_report(const DeliveryReport& report, const DelayEstimator& delays, Timestamp now);
-  /// Ends a test, and schedules the next one soon.
-  void handle_fall(Timestamp now);
+  /// Ends a test, and schedules the next one soon. Call when the rate has fallen, or may be too low.
+  void schedule_test(Timestamp now);
   /// Starts a test that is due. Returns the size of the padding that continues the train, or 0.
   [[nodiscard]] WireBytes poll_train_size(WireRate proven_rate, const DelayEstimator& delays, Timestamp now);
   /// Does nothing unless is_testing.

@@ -107,7 +107,8 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
   const std::int64_t possible_count = std::min(train.size.count / 2'000, span / 1ms);
   const bool is_evenly_spaced = train.sample_count >= std::max<std::int64_t>(kMinSeparateArrivalCount, possible_count);
   // The spacing of separate arrivals also measures a link with a queue.
-  const WireRate spacing_rate = (train.size - train.first_size) / (span + timing_error / 4);
+  const WireRate spacing_rate =
+      (train.size - train.first_size) / (span + std::max(timing_error / 4, delays.get_reordering()));
   if (is_evenly_spaced) proven_rate_ = std::max(proven_rate_, spacing_rate);
   // The spacing shows whether the link has the bucket that the bound allows for.
   const double max_gain = 1.1 * static_cast<double>(train.size.count) /

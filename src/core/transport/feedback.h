@@ -45,6 +45,8 @@ struct Feedback {
   std::uint32_t described_count = 0;
   boost::container::static_vector<ReportedGap, kMaxGapCount> gaps;              // Oldest first.
   boost::container::static_vector<ReportedArrival, kMaxArrivalCount> arrivals;  // Since the last report, oldest first.
+  /// The longest time by which a recent datagram followed one that was sent after it. Unset unless that is frequent.
+  std::optional<std::uint32_t> reordering_us;
 };
 
 }  // namespace vuora

@@ -56,6 +56,8 @@ bool ReceiveHistory::record_datagram(const ReceivedDatagram& datagram) {
   if (datagram.is_tunnelled) tunnel_end_sequence_ = std::max(tunnel_end_sequence_, sequence + 1);
   if (sequence < counters_.covered.datagram_count) return fill_gap(datagram);
   if (sequence > counters_.covered.datagram_count) open_gap(datagram);
+  // A datagram that follows a pause could not have been overtaken.
+  if (datagram.arrival_time < last_arrival_time_ + reordering_window_) reordering_.add_ordered_arrival();
   counters_.covered = datagram.sent_before + traffic;
   last_arrival_time_ = datagram.arrival_time;
   record_arrival({sequence, datagram.arrival_time});
@@ -134,6 +136,7 @@ bool ReceiveHistory::fill_gap(const ReceivedDatagram& datagram) {
 
   if (is_retired || lateness > kMaxPayloadLateness) return false;
   reordering_window_ = std::clamp<Duration>(lateness * 5 / 4 + 1ms, reordering_window_, kMaxReorderingWindow);
+  if (!has_two_routes_) reordering_.add_late_arrival(std::min(lateness, kMaxReorderingWindow), datagram.arrival_time);
   return true;
 }
 
@@ -205,6 +208,7 @@ Feedback ReceiveHistory::build_feedback(Timestamp now) {
                                  .age_us = saturate_to_uint32((now - arrival.time) / 1us)});
   }
   arrivals_.clear();
+  if (reordering_.is_frequent()) feedback.reordering_us = saturate_to_uint32(reordering_.get_max_lateness() / 1us);
   return feedback;
 }
 

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/transport/feedback.h"
+#include "core/transport/reordering_meter.h"
 
 namespace vuora {
 
@@ -80,6 +81,7 @@ class ReceiveHistory {
   Timestamp tunnel_use_time_ = Timestamp::min();
   std::int64_t tunnel_end_sequence_ = 0;  // The tunnel, which keeps the order, holds no datagram before this one.
   Duration reordering_window_{};
+  ReorderingMeter reordering_;
   Timestamp report_time_ = kNever;
   Timestamp last_arrival_time_ = Timestamp::min();  // Of the highest sequence number.
   Timestamp last_report_time_ = Timestamp::min();

@@ -103,7 +103,14 @@ class SentHistory::SampleBuilder {
     extend_sample(datagrams.get_slice(sequence, datagrams.get_end_sequence()));
   }
 
-  void add_gap() { sample_.follows_loss = true; }
+  void add_gap(const SentBurst& datagram, bool is_lost) {
+    // On a path that often reorders, a pending datagram is on its way, and takes its time on the link too.
+    if (feedback_.reordering_us && !is_lost) {
+      add_delivery(datagram);
+    } else {
+      sample_.follows_loss = true;
+    }
+  }
 
  private:
   void extend_sample(const SentBurst& datagrams) {
@@ -213,7 +220,7 @@ void SentHistory::cover_burst(const SentBurst& burst, GapCursor& cursor, SampleB
       listener_.handle_delivery(slice);
       samples.add_delivery(slice);
     } else {
-      samples.add_gap();
+      samples.add_gap(slice, verdict.cause.has_value());
       MissingDatagram missing{.datagram = slice};
       declare_loss(missing, verdict.cause, digest);
       if (missing_.size() < kMaxMissingCount && verdict.cause != DropCause::unknown) missing_.push_back(missing);

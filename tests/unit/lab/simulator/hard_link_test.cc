@@ -1,0 +1,40 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "support/simulated_run.h"
+
+namespace vuora {
+namespace {
+
+/// Returns the mean rate of the decoded frames of a run's only session, from `start_time` to `end_time`.
+double compute_decoded_mbps(const SimulatedRun& run, Duration start_time, Duration end_time) {
+  const std::vector<CapturedRow> frames = run.read_rows<CapturedRow>();
+  WireBytes size;
+  for (const OutcomeRow& row : run.read_rows<OutcomeRow>()) {
+    if (!row.is_decoded || row.time < start_time || row.time >= end_time) continue;
+    size.count += std::ranges::find(frames, row.frame_index, &CapturedRow::frame_index)->size_bytes;
+  }
+  return (size / (end_time - start_time)).to_mbps();
+}
+
+/// Returns a scenario of one session with 10 Mbps of video.
+std::string format_link_scenario(int duration_s, std::string_view link, std::string_view events = "") {
+  return fmt::format(
+      "duration_s = {}\ngroups = [{{ name = 'user', session_count = 1, trace = 'traces/video.csv', link = {{ {} }} }}]\n{}",
+      duration_s, link, events);
+}
+
+TEST(HardLinkTest, MeasuresAndFillsLinkOfTwoPaths) {
+  for (const int skew_ms : {5, 10, 20}) {
+    SCOPED_TRACE(skew_ms);
+    const SimulatedRun run(format_link_scenario(
+        8, fmt::format("capacity_mbps = 60, reorder_percent = 50, reorder_ms = {}, upstream_reorder_ms = 0", skew_ms)));
+
+    EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+    EXPECT_GT(compute_decoded_mbps(run, 4s, 8s), 9.5);
+    EXPECT_NEAR(run.read_rows<SendRow>().back().estimate_mbps, 60, 6);
+  }
+}
+
+}  // namespace
+}  // namespace vuora
