@@ -249,7 +249,8 @@ bool PeakRateController::needs_rise_test(const DelayEstimator& delays, const Bud
   if (is_shaped() || budget.is_unresponsive || budget.is_volatile || report_time_ > frame_time_ + 1s) return false;
   // Jitter also hides other flows' frames, so a share limit may be the only sign of flows that a test would displace.
   if (budget.share_limit < kMaxCapacity) return false;
-  if (is_startup_test_due_ && get_rate() < kMaxRiseTestRate) return rise_tester_.is_testing() || !has_other_flows(delays);
+  if (is_startup_test_due_ && get_rate() < kMaxRiseTestRate)
+    return rise_tester_.is_testing() || !has_other_flows(delays);
   if (get_rate() / unproven_gain_ >= std::min(highest_rate_ * kRegainedFraction, kMaxRiseTestRate)) return false;
   if (rise_tester_.is_testing()) return true;
   const bool is_light = budget.delivery_rate * 4 < get_rate();

@@ -29,6 +29,9 @@ struct PathStatus {
   Duration queue_delay{};             // The lowest one-way delay of the latest report, above the base delay.
   Duration foreign_queue_delay{};     // The part of it that the flow's own bytes do not explain.
   Duration jitter{};                  // The range of the one-way delay that no queue causes.
+
+  /// Returns the part of `queue_delay` that no lower rate of this flow would remove.
+  [[nodiscard]] Duration get_standing_delay() const { return has_standing_queue ? foreign_queue_delay : 0ns; }
 };
 
 }  // namespace vuora

@@ -91,7 +91,9 @@ bool EncoderControl::record_frame(Frame& frame, WireBytes wire_size, bool contin
 
 void EncoderControl::handle_client_status(Timestamp now) {
   // Until the client confirms this epoch, its status describes the previous one.
-  const ClientStatus status = connection_.is_epoch_confirmed() ? connection_.get_client_status() : ClientStatus{};
+  ClientStatus status = connection_.is_epoch_confirmed() ? connection_.get_client_status() : ClientStatus{};
+  // A lower target would not make the frames that another program's queue delays any earlier.
+  if (connection_.get_path().get_status().has_standing_queue) status.newest_late_index.reset();
   freeze_monitor_.record_status(status, connection_.get_gateway_record().transport.confirmed.received.datagram_count,
                                 now);
   const bool has_recovered =
@@ -107,11 +109,12 @@ Duration EncoderControl::compute_overdue_time() const {
   const PathStatus& path = connection_.get_path().get_status();
   const ClientStatus& client = connection_.get_client_status();
   const bool has_repeated_failures =
-      client.newest_late_index ||
+      (client.newest_late_index && !path.has_standing_queue) ||
       (client.last_decoded_index &&
        path.newest_incomplete_index > *client.last_decoded_index + kMaxSingleLossFrameCount);
   const Duration timeout = has_repeated_failures ? kRepeatedFailureTimeout : kRecoveryTimeout + path.min_round_trip / 2;
-  const Duration overdue_time = freeze_monitor_.get_unconfirmed_age() - path.min_round_trip - timeout;
+  const Duration overdue_time =
+      freeze_monitor_.get_unconfirmed_age() - path.min_round_trip - path.get_standing_delay() - timeout;
   return overdue_time > 0ns && !is_unresponsive() ? overdue_time : 0ns;
 }
 

@@ -457,7 +457,9 @@ Timestamp VideoFlow::get_release_time() const {
 
 Duration VideoFlow::get_send_budget() const {
   const PathStatus& path = connection_.get_path().get_status();
-  return std::min(kFrameDeadline - kDeadlineMargin - std::clamp(path.queue_delay, 0ns, kFrameDeadline * 3 / 4),
+  // Behind another program's queue, a late frame at least keeps the decoder's references.
+  const Duration queue_delay = path.queue_delay - path.get_standing_delay();
+  return std::min(kFrameDeadline - kDeadlineMargin - std::clamp(queue_delay, 0ns, kFrameDeadline * 3 / 4),
                   kMaxSendBudget);
 }
 

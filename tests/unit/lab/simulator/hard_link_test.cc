@@ -20,7 +20,8 @@ double compute_decoded_mbps(const SimulatedRun& run, Duration start_time, Durati
 /// Returns a scenario of one session with 10 Mbps of video.
 std::string format_link_scenario(int duration_s, std::string_view link, std::string_view events = "") {
   return fmt::format(
-      "duration_s = {}\ngroups = [{{ name = 'user', session_count = 1, trace = 'traces/video.csv', link = {{ {} }} }}]\n{}",
+      "duration_s = {}\ngroups = [{{ name = 'user', session_count = 1, trace = 'traces/video.csv', link = {{ {} }} "
+      "}}]\n{}",
       duration_s, link, events);
 }
 
@@ -34,6 +35,17 @@ TEST(HardLinkTest, MeasuresAndFillsLinkOfTwoPaths) {
     EXPECT_GT(compute_decoded_mbps(run, 4s, 8s), 9.5);
     EXPECT_NEAR(run.read_rows<SendRow>().back().estimate_mbps, 60, 6);
   }
+}
+
+TEST(HardLinkTest, KeepsSendingDecodableFramesBehindLongQueueOfDownload) {
+  const SimulatedRun run(
+      format_link_scenario(16, "capacity_mbps = 50, queue_ms = 400",
+                           "events = [{ at_s = 2, action = 'set_link', group = 'user', cross_traffic_flows = 1 }]"));
+
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  const auto is_shown_behind_queue = [](const OutcomeRow& row) { return row.is_shown && row.time > 8s; };
+  EXPECT_EQ(std::ranges::count_if(run.read_rows<OutcomeRow>(), is_shown_behind_queue), 0);
+  EXPECT_GT(compute_decoded_mbps(run, 8s, 16s), 2);
 }
 
 }  // namespace
