@@ -112,7 +112,8 @@ typedef struct vuora_frame {
   uint64_t reference_index;
 } vuora_frame;
 
-/** Decode the frame if `size` is not 0. Show it if `loss_reason` is NULL. A "late" frame is decoded but not shown. */
+/** Decode the frame if `size` is not 0. Show it if `loss_reason` is NULL. A "late" frame is decoded, but not shown
+ *  unless the application has chosen that with vuora_set_late_frame_display. */
 typedef struct vuora_frame_outcome {
   uint64_t index;
   const char* loss_reason;
@@ -177,6 +178,9 @@ VUORA_API vuora_status vuora_drop_frame(vuora_session* session, uint64_t* index)
 VUORA_API vuora_status vuora_request_keyframe(vuora_session* session);
 /** Client only. States how many frames per second the decoder sustains; 0 is no limit. */
 VUORA_API vuora_status vuora_set_max_frame_rate(vuora_session* session, uint32_t frames_per_second);
+/** Client only. States that the application also displays "late" frames that have bytes, so that the session asks for
+ *  no replacement of them. Their `loss_reason` stays "late", and they still count as lost. Off by default. */
+VUORA_API vuora_status vuora_set_late_frame_display(vuora_session* session, bool is_enabled);
 /** Desktop only. Sets `*frames_per_second` to the most frames that the encoder should produce; 0 is no limit. */
 VUORA_API vuora_status vuora_get_frame_rate_target(vuora_session* session, uint32_t* frames_per_second);
 /** Desktop only. The newest update is delivered. */

@@ -16,6 +16,6 @@ void split_clip(const std::string& input_path, const std::string& output_path);
 /// Streams an X display as H.264, and applies the viewer's input to it.
 void send_display(const SessionOptions& options, const std::string& display_name, int frame_rate);
 /// Shows an H.264 stream in a window, and sends the window's keys and pointer.
-void view_display(const SessionOptions& options);
+void view_display(const SessionOptions& options, bool shows_late_frames);
 
 }  // namespace vuora

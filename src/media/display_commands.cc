@@ -39,10 +39,11 @@ void send_display(const SessionOptions& options, const std::string& display_name
   session.finish_session();
 }
 
-void view_display(const SessionOptions& options) {
+void view_display(const SessionOptions& options, bool shows_late_frames) {
   ViewerWindow window;
   VideoDecoder decoder;
   ReceivingSession session(options);
+  if (shows_late_frames) session.show_late_frames();
   DecodeQueue queue;
   AvPointer<AVFrame> newest_picture;
   Timestamp present_time;

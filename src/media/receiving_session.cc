@@ -74,7 +74,7 @@ void ReceivingSession::queue_frame(const vuora_frame_outcome& outcome) {
   std::unique_lock lock(mutex_);
   condition_.wait(lock, [&] { return queued_size_ < kMaxQueuedSize || is_closing_; });
   frames_.push_back({.payload = {outcome.data, outcome.data + outcome.size},
-                     .is_shown = outcome.loss_reason == nullptr,
+                     .is_shown = outcome.loss_reason == nullptr || shows_late_frames_,
                      .is_keyframe = outcome.is_keyframe,
                      .arrival_time = get_session_time()});
   queued_size_ += outcome.size;

@@ -21,6 +21,12 @@ class ReceivingSession final : public MediaSession {
   void set_max_frame_rate(std::uint32_t frame_rate) {
     check_status(vuora_set_max_frame_rate(get_handle(), frame_rate));
   }
+  /// Makes later `late` frames `is_shown`.
+  void show_late_frames() {
+    check_status(vuora_set_late_frame_display(get_handle(), true));
+    const std::scoped_lock lock(mutex_);
+    shows_late_frames_ = true;
+  }
   void send_input(const ViewerMessage& message);
 
  private:
@@ -33,6 +39,7 @@ class ReceivingSession final : public MediaSession {
   std::vector<DecodableFrame> frames_;
   std::size_t queued_size_ = 0;
   bool is_closing_ = false;
+  bool shows_late_frames_ = false;
 };
 
 }  // namespace vuora

@@ -140,6 +140,13 @@ def test_keyframe_request_reaches_the_encoder(fleet, open_session):
     assert session.keyframe_count > keyframe_count
 
 
+def test_only_a_client_chooses_to_display_late_frames(fleet, open_session):
+    session = open_session(fleet.start_gateways(1), 1)
+    assert load_library().vuora_set_late_frame_display(session.desktop.handle, True) == INVALID_ARGUMENT
+    assert load_library().vuora_set_late_frame_display(session.client.handle, True) == OK
+    session.wait_for_frames()
+
+
 def test_accepted_input_arrives_and_the_rest_is_refused(fleet, open_session):
     session = open_session(fleet.start_gateways(1), 1)
     session.wait_for_frames()

@@ -324,6 +324,11 @@ vuora_status vuora_set_max_frame_rate(vuora_session* session, uint32_t frames_pe
                      [&](ClientSession& client, Timestamp /*now*/) { client.set_max_frame_rate(frames_per_second); });
 }
 
+vuora_status vuora_set_late_frame_display(vuora_session* session, bool is_enabled) {
+  return call_sender(session,
+                     [&](ClientSession& client, Timestamp /*now*/) { client.set_late_frame_display(is_enabled); });
+}
+
 vuora_status vuora_get_frame_rate_target(vuora_session* session, uint32_t* frames_per_second) {
   return call_sender(session, [&](DesktopSession& desktop, Timestamp /*now*/) {
     *require_pointer(frames_per_second, "frames_per_second") = desktop.get_statistics().frame_rate_target;

@@ -16,6 +16,7 @@ struct Options {
   std::string output_path;
   std::string display_name;
   int frame_rate = 60;
+  bool shows_late_frames = false;
 };
 
 std::shared_ptr<Options> define_session_options(CLI::App& command, const std::string& role) {
@@ -70,7 +71,10 @@ CommandAction define_receive_options(CLI::App& command) {
 }
 
 CommandAction define_view_options(CLI::App& command) {
-  return create_action([options = define_session_options(command, "client")] { view_display(options->session); });
+  const auto options = define_session_options(command, "client");
+  command.add_flag("--show-late-frames", options->shows_late_frames,
+                   "Also display frames that arrive after their deadline, as behind a download");
+  return create_action([options] { view_display(options->session, options->shows_late_frames); });
 }
 
 CommandAction define_split_options(CLI::App& command) {

@@ -80,6 +80,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     max_frame_rate_ = frame_rate > 0 && frame_rate < kUnlimitedFrameRate ? std::optional(frame_rate) : std::nullopt;
   }
 
+  void set_late_frame_display(bool is_enabled) override { sequencer_.set_late_frame_display(is_enabled); }
+
   void request_keyframe(Timestamp now) override {
     // The request takes at least this long to reach the encoder, even on an asymmetric path.
     sequencer_.request_keyframe(now + (connections_.get_round_trip() / 4));

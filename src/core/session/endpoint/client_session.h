@@ -37,6 +37,8 @@ class ClientSession : public Endpoint {
   virtual void request_keyframe(Timestamp now) = 0;
   /// Tells the encoder the frames per second that the decoder sustains. 0 is no limit.
   virtual void set_max_frame_rate(FrameRate frame_rate) = 0;
+  /// States whether the application displays `late` frames that are decodable, which then need no replacement.
+  virtual void set_late_frame_display(bool is_enabled) = 0;
   virtual void send_audio(ByteView payload, Timestamp now) = 0;
   /// The channels may outlive the session, so that their last bytes can be read.
   [[nodiscard]] virtual const std::shared_ptr<ReliableChannels>& get_channels() const = 0;

@@ -120,13 +120,14 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
     const FrameAge age = observer_.measure_frame_age(frame.descriptor.capture_time, now);
     outcome.age = age.total;
     if (age.max_queue_delay >= kMaxShownAge) outcome.loss_reason = LossReason::late;
-    newest_late_index_ = outcome.loss_reason ? std::optional(next_index_) : std::nullopt;
+    const bool is_displayed = !outcome.loss_reason || displays_late_frames_;
+    newest_late_index_ = is_displayed ? std::nullopt : std::optional(next_index_);
     VUORA_CHECK_INVARIANT(last_decoded_index_ < next_index_);
     last_decoded_index_ = next_index_;
     const bool follows_request = now - age.total >= min_keyframe_capture_time_ ||
                                  (granted_index_ >= request_index_ && next_index_ >= granted_index_);
     if (outcome.is_keyframe) keyframe_capture_time_ = now - age.total;
-    if (outcome.is_keyframe && !outcome.loss_reason && follows_request) {
+    if (outcome.is_keyframe && is_displayed && follows_request) {
       has_shown_keyframe_ = true;
       if (std::exchange(min_keyframe_capture_time_, std::nullopt)) ended_request_index_ = request_index_;
     }

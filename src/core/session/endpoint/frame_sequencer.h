@@ -57,6 +57,9 @@ class FrameSequencer {
     return std::exchange(ended_request_index_, std::nullopt);
   }
 
+  /// If set, a late frame that is decodable counts as the current picture in the status. Its outcome stays `late`.
+  void set_late_frame_display(bool is_enabled) { displays_late_frames_ = is_enabled; }
+
   void add_frame(ReceivedFrame frame, Timestamp now);
   void add_notice(const LossNotice& notice, Timestamp now);
   /// Gives every index before `end_index` its outcome without further waiting.
@@ -80,6 +83,7 @@ class FrameSequencer {
   Observer& observer_;
   FrameIndex next_index_;
   bool has_position_;
+  bool displays_late_frames_ = false;
   FrameIndex settled_end_index_ = 0;  // Nothing more arrives for the indexes before this.
   boost::container::flat_map<FrameIndex, ReceivedFrame> frames_;
   LossMap notices_;

@@ -87,6 +87,16 @@ TEST_F(FrameSequencerTest, ReportsLateFrameUntilNewerOneIsShown) {
   EXPECT_EQ(sequencer_.get_status().newest_late_index, std::nullopt);
 }
 
+TEST_F(FrameSequencerTest, AsksForNoReplacementOfLateFramesThatAreDisplayed) {
+  sequencer_.set_late_frame_display(true);
+  add_frame(0, 0, 300ms);
+  add_frame(1, 1, 300ms);
+
+  EXPECT_THAT(outcomes_, ElementsAre("late", "late"));
+  EXPECT_EQ(sequencer_.get_status().last_decoded_index, 1);
+  EXPECT_EQ(sequencer_.get_status().newest_late_index, std::nullopt);
+}
+
 TEST_F(FrameSequencerTest, ReportsNoDecodedFrameUntilKeyframeIsShown) {
   add_frame(0, 0, 250ms);
   add_frame(1, 1);
