@@ -68,24 +68,25 @@ def define_download_case(queue_ms: int, target: Target) -> Case:
     return define_case(45, groups, [target], warmup_s=DOWNLOAD_START_S, events=events)
 
 
-def define_fall_case(directory: Path) -> Case:
+def define_fall_case() -> Case:
+    """The only target is that every promise holds, also for an encoder that ignores its target."""
+    links: dict[str, Table] = {
+        "long_queue": {"capacity_mbps": 100},
+        "short_queue": {"capacity_mbps": 20, "queue_ms": 10, "jitter_ms": 1, "shaper_burst_kb": 3},
+        "jitter": {"capacity_mbps": 10, "jitter_ms": 5},
+        "shaper": {"capacity_mbps": 50, "queue_ms": 30, "shaper_burst_kb": 32},
+    }
     groups = [
-        define_group(
-            f"from_{mbps}_jitter_{jitter_ms}_bucket_{bucket_kb}",
-            1,
-            write_stream_trace(directory, 6),
-            {"capacity_mbps": mbps, "jitter_ms": jitter_ms, "shaper_burst_kb": bucket_kb},
-        )
-        for mbps in (20, 100)
-        for jitter_ms in (0, 1)
-        for bucket_kb in (0, 3)
+        define_group(f"{encoder}_{name}", 1, "video", link, size_scale=0.6, keyframe_bytes=30_000, adaptive=is_adaptive)
+        for name, link in links.items()
+        for encoder, is_adaptive in (("adaptive", True), ("fixed", False))
     ]
     events = [
         {"at_s": at_s, "action": "set_link", "group": group["name"], "capacity_mbps": mbps}
         for group in groups
         for at_s, mbps in ((6, 2), (16, group["link"]["capacity_mbps"]))
     ]
-    return define_case(22, groups, [define_target("picture.worst_freeze_ms", "<=", 1000)], events=events)
+    return define_case(17, groups, [], events=events)
 
 
 def define_burst_loss_case() -> Case:
@@ -130,7 +131,7 @@ def define_hard_cases(directory: Path, capacity_traces: Sequence[Path]) -> dict[
         "two_paths": define_reordering_case(directory),
         "download_300": define_download_case(300, decoded_frames),
         "download_150": define_download_case(150, lost_frames),
-        "fall_to_2": define_fall_case(directory),
+        "fall_to_2": define_fall_case(),
         "burst_loss": define_burst_loss_case(),
         "tunnel": define_tunnel_case(directory, 0),
         "lossy_tunnel": define_tunnel_case(directory, 2),

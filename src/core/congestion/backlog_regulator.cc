@@ -118,7 +118,7 @@ void BacklogRegulator::add_report(const DeliveryReport& report, const DelayEstim
   const bool has_whole_link = share_ > std::exchange(peak_rate_, decision.peak_rate) * (1 - kLongDrainFraction);
 
   detect_overflow(report.losses, decision);
-  detect_standing_queue(queue_delay, delays.get_min_round_trip());
+  detect_standing_queue(queue_delay, delays.get_min_round_trip(), is_share_used);
   if (decision.max_peak_rate < decision.peak_rate * kMakeUpPacingGain) slow_start_end_time_ = now;
   const bool is_slow_start = now < slow_start_end_time_;
   const DeliverySample& newest = report.samples.back();
@@ -220,7 +220,7 @@ bool BacklogRegulator::is_policed() const {
   return report_time_ < overflow_.time + kOverflowMemory && high_rate < low_rate * kSameOverflowRateRatio;
 }
 
-void BacklogRegulator::detect_standing_queue(Duration queue_delay, Duration round_trip) {
+void BacklogRegulator::detect_standing_queue(Duration queue_delay, Duration round_trip, bool is_share_used) {
   const bool is_shrinking = queue_delay < max_queue_delay_ - std::min(kMinDrainProgress, max_queue_delay_ / 4);
   if (drain_time_ == kNever || queue_delay < kSaturatedQueueDelay || is_shrinking) {
     drain_time_ = report_time_;
@@ -228,7 +228,10 @@ void BacklogRegulator::detect_standing_queue(Duration queue_delay, Duration roun
   }
   max_queue_delay_ = std::max(max_queue_delay_, queue_delay);
   const Duration age = report_time_ - drain_time_ - round_trip - queue_delay;
-  if (queue_delay > kStandingQueueDelay && (is_competing() || age > kDrainProgressTimeout)) {
+  // Another flow takes what this one yields. On a link of its own, the arrival rate settles after a fall, and stays.
+  if (age < kDrainProgressTimeout / 2) settled_share_ = std::min(share_, peak_rate_);
+  const bool is_displaced = !is_share_used || share_ < settled_share_ * (1 - kLongDrainFraction);
+  if (queue_delay > kStandingQueueDelay && (is_competing() || (age > kDrainProgressTimeout && is_displaced))) {
     competition_end_time_ = report_time_ + kQueueRefillTime;
   } else if (overflow_.excess_count > kOverflowRunCount) {
     ignored_delay_ = {};  // It may be a full queue.

@@ -53,7 +53,7 @@ class BacklogRegulator {
   };
 
   void detect_overflow(const LossSample& losses, const RateDecision& decision);
-  void detect_standing_queue(Duration queue_delay, Duration round_trip);
+  void detect_standing_queue(Duration queue_delay, Duration round_trip, bool is_share_used);
   void update_window(const DeliveryReport& report, Duration queue_delay);
   void measure_arrivals(const DeliveryReport& report, Duration jitter);
   void follow_arrival_rate(Duration queue_delay, Duration interval);
@@ -65,6 +65,7 @@ class BacklogRegulator {
   WireRate peak_rate_ = kMaxCapacity;
   double gain_ = 1;                  // The budget divided by `share_`.
   bool is_link_underused_ = false;   // The flow has sent at its pacing rate for a response time, and met no queue.
+  WireRate settled_share_;           // Halfway through the time in which a queue must shrink.
   std::optional<WireBytes> window_;  // Limits the bytes in flight while the queue is long.
   WireBytes in_flight_size_;         // Just before the latest report.
   DeliverySample latest_sample_;

@@ -127,6 +127,12 @@ void RateController::set_unresponsive(bool is_unresponsive) {
 
 void RateController::handle_failed_recovery(Timestamp now) {
   if (!is_unresponsive_ || !decision_.is_measured) return;
+  // Behind the flow's own queue the link is the limit, and a higher rate would only lengthen that queue.
+  // After a fall, jitter can make part of that queue seem foreign.
+  const bool fills_fallen_link =
+      has_capacity_fallen_ && delivery_rate_.get_rate() > peak_.get_rate() * kLimitedFraction;
+  if (delays_.get_queue_delay() - (fills_fallen_link ? 0ns : delays_.get_foreign_queue_delay()) > kMaxSharedQueue)
+    return;
   // One expiring keyframe a second corrects a low first estimate too slowly, so it doubles unless a train has bounded
   // it.
   constexpr WireRate kMinResumeLinkRate = WireRate::from_mbps(4);

@@ -48,5 +48,25 @@ TEST(HardLinkTest, KeepsSendingDecodableFramesBehindLongQueueOfDownload) {
   EXPECT_GT(compute_decoded_mbps(run, 8s, 16s), 2);
 }
 
+TEST(HardLinkTest, FixedRateEncoderTakesNoQueueOfItsOwnForDownload) {
+  for (const std::string_view link : {"capacity_mbps = 10, jitter_ms = 5", "capacity_mbps = 20, queue_ms = 10"}) {
+    SCOPED_TRACE(link);
+    const SimulatedRun run(fmt::format(R"(
+      duration_s = 12
+      events = [{{ at_s = 4, action = 'set_link', group = 'user', capacity_mbps = 2 }}]
+      [[groups]]
+      name = 'user'
+      session_count = 2
+      trace = 'traces/video.csv'
+      size_scale = 0.6
+      adaptive = false
+      keyframe_bytes = 30000
+      link = {{ {} }})",
+                                       link));
+
+    EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace vuora
