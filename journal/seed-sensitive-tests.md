@@ -42,6 +42,7 @@ It changes when standbys connect, and the simulator now answers a SYN during a p
 | Fault seed 4019514, `fair_share` | 21 of 48 | 28 of 48 |
 | 4020810, `fair_share` | 16 of 16 | 16 of 16 |
 | 41005832, `fair_share` | 7 of 16 | 7 of 16 |
+| 4022595, `fair_share`, with the back-off in an overload | 11 of 16 | 12 of 16 |
 | 2000000000014, `link_rate` | 7 of 160, and 13 with `vuora/3` alone | 15 of 160 |
 | Ten sessions while every gateway loses 10% on ingest, `picture_age` | 11 of 16 | 8 of 16 |
 

@@ -27,7 +27,8 @@ REST_CPU_TOLERANCE = 1.25
 # More moves than for this share of the sessions are a wave.
 MAX_MOVED_SHARE = 0.01
 BALANCING_CAUSE = "count"
-USAGE_NAMES = ("gateways", "ends", "etcd", "postgres", "idle", "nice")
+TRAFFIC_NAMES = ("dials", "segments", "datagrams", "gateway segments", "gateway datagrams")
+USAGE_NAMES = ("gateways", "ends", "etcd", "postgres", "idle", "stolen")
 
 
 def sleep_until(end_time: float) -> None:
@@ -59,13 +60,17 @@ class FaultBenchmark:
             first, last = start_time + index * step_s, start_time + (index + 1) * step_s
             rates = self.rig.usage.get_rates(first, last)
             cores = ", ".join(f"{name} {rates[name]:.1f}" for name in USAGE_NAMES)
+            traffic = ", ".join(f"{rates[name]:.0f} {name}" for name in TRAFFIC_NAMES)
             late_ms = max((int(event.cause) for event in lateness if first <= event.time_s < last), default=0)
             causes = collections.Counter(event.cause for event in moves if first <= event.time_s < last)
             print(
                 f"    {first - start_time:3.0f}-{last - start_time:3.0f} s: cores: {cores};"
-                f" {rates['dials']:.0f} dials/s; ends up to {late_ms} ms late; moves {dict(causes)}"
+                f" each second: {traffic}; ends up to {late_ms} ms late; moves {dict(causes)}"
             )
         if self.is_verbose:
+            for role in self.rig.events:
+                results = collections.Counter(event.cause for event in self.rig.read_events(role, "dial", start_time))
+                print(f"    {role}s' dials: {dict(sorted(results.items()))}")
             print(f"    dials since each gateway's start: {self.rig.sum_dial_metrics()}")
 
     def measure_rest(self, duration_s: float = REST_DURATION_S) -> dict[str, float]:

@@ -30,6 +30,7 @@ MAX_GROUP_SIZE = 2_000
 SAMPLE_INTERVAL_S = 0.5
 # RLIMIT_NPROC does not apply to root, so the gateways run as another user, with a capability for the rig's files.
 GATEWAY_COMMAND_PREFIX = ["setpriv", "--reuid=54322", "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+TRAFFIC_COUNTERS = {"dials": "Tcp:ActiveOpens", "segments": "Tcp:OutSegs", "datagrams": "Udp:OutDatagrams"}
 FIREWALL_RULES = """
 table ip rig {
   set silent { type ipv4_addr; }
@@ -68,11 +69,11 @@ def get_gateway_host(gateway_id: int) -> str:
     return f"10.1.{gateway_id // 250}.{gateway_id % 250 + 1}"
 
 
-def count_dials(process_id: int) -> int:
-    """Returns the TCP connections that the network namespace of the process has tried to open."""
-    lines = Path(f"/proc/{process_id}/net/snmp").read_text().splitlines()
-    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
-    return int(values[names.index("ActiveOpens")])
+def count_traffic(process_id: int) -> collections.Counter[str]:
+    """Returns the TCP connections that the network namespace of the process has tried to open, and its sent packets."""
+    rows = [line.split() for line in Path(f"/proc/{process_id}/net/snmp").read_text().splitlines()]
+    values = {names[0] + name: value for names, row in zip(rows[::2], rows[1::2]) for name, value in zip(names, row)}
+    return collections.Counter({name: int(values[key]) for name, key in TRAFFIC_COUNTERS.items()})
 
 
 def wait_for_program(process_id: int, name: str) -> None:
@@ -84,10 +85,10 @@ def list_threads(gateway: Gateway) -> list[int]:
 
 
 class UsageMonitor:
-    """Samples the cumulative dials, and the CPU seconds of each kind of process and of the idle cores."""
+    """Samples the cumulative traffic, and the CPU seconds of each kind of process and of the idle cores."""
 
-    def __init__(self, count_all_dials: Callable[[], int]) -> None:
-        self.count_all_dials = count_all_dials
+    def __init__(self, count_all_traffic: Callable[[], collections.Counter[str]]) -> None:
+        self.count_all_traffic = count_all_traffic
         self.cpu_times: dict[int, tuple[str, float]] = {}  # By process id, also after its end.
         self.samples: list[tuple[float, dict[str, float]]] = []
         self.stop_event = threading.Event()
@@ -110,14 +111,14 @@ class UsageMonitor:
                 if kind and not (kind == "postgres" and self.cpu_times.get(int(fields[1]), ("",))[0] == kind):
                     ticks = sum(map(int, fields[11 : 15 if kind == "postgres" else 13]))
                     self.cpu_times[int(path.parent.name)] = (kind, ticks / tick_rate)
-        totals: dict[str, float] = collections.defaultdict(float, dials=self.count_all_dials())
+        totals: dict[str, float] = collections.defaultdict(float, self.count_all_traffic())
         for kind, cpu_s in self.cpu_times.values():
             totals[kind] += cpu_s
         core_names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
         for fields in map(str.split, Path("/proc/stat").read_text().splitlines()):
             if fields[0] in core_names:
                 totals["idle"] += int(fields[4]) / tick_rate
-                totals["nice"] += int(fields[2]) / tick_rate
+                totals["stolen"] += int(fields[8]) / tick_rate
         self.samples.append((time.monotonic(), totals))
 
     def get_rates(self, start_time: float, end_time: float) -> dict[str, float]:
@@ -145,7 +146,7 @@ class FleetRig:
         self.cleanup.callback(shutil.rmtree, directory)
         self.fleet = Fleet(directory)
         self.gateways: list[Gateway] = self.fleet.gateways
-        self.usage = self.cleanup.enter_context(contextlib.closing(UsageMonitor(self.count_dials)))
+        self.usage = self.cleanup.enter_context(contextlib.closing(UsageMonitor(self.count_traffic)))
 
     @staticmethod
     def configure_network() -> None:
@@ -264,8 +265,13 @@ class FleetRig:
         self.cleanup.callback(self.end_processes["client"].clear)
         return lambda session_id: start_time + session_id * interval_s
 
+    def count_traffic(self) -> collections.Counter[str]:
+        counts = sum((count_traffic(process.pid) for process in self.end_processes["client"]), collections.Counter())
+        gateway_counts = count_traffic(os.getpid())
+        return counts + collections.Counter({f"gateway {name}": gateway_counts[name] for name in gateway_counts})
+
     def count_dials(self) -> int:
-        return sum(count_dials(process.pid) for process in self.end_processes["client"])
+        return self.count_traffic()["dials"]
 
     def read_events(self, role: str, name: str, start_time: float = 0) -> list[Event]:
         assert all(process.poll() is None for process in self.end_processes[role]), f"a {role} process has ended"

@@ -159,10 +159,14 @@ class SessionLoad {
                              .role = options_.is_desktop ? Role::desktop : Role::client,
                              .issue_time = wall_time,
                              .expiry_time = wall_time + 8h};
-    const EndpointConfig config{.token = issue_token(key_, claims),
-                                .seed_addresses = {options_.seed_address},
-                                .seed = generate_random<std::uint64_t>(),
-                                .start_wall_time = wall_time};
+    EndpointConfig config{.token = issue_token(key_, claims),
+                          .seed_addresses = {options_.seed_address},
+                          .seed = generate_random<std::uint64_t>(),
+                          .start_wall_time = wall_time};
+    config.record_dial = [session_id = next_id_](const DialRecord& dial) {
+      print_event(dial.dial_time, session_id, "dial", dial.target.gateway_id.value_or(0),
+                  fmt::format("{}_{}", get_enum_name(dial.purpose), get_enum_name(dial.result)));
+    };
     loop_.add_endpoint([&](EndpointIo& io, Timestamp now) -> std::unique_ptr<Endpoint> {
       if (options_.is_desktop) return desktops_.emplace_back(next_id_).create_session(config, io, now);
       return create_client_session(config, io, loop_.get_pool(), clients_.emplace_back(next_id_), now);

@@ -22,8 +22,8 @@ constexpr Duration kTimeSlice = 250us;
 /// After a longer gap between two clock readings, or a longer backlog, the sockets may hold input that makes a due
 /// timer needless. Timers that take unread answers for silence would add to an overload.
 constexpr Duration kPauseThreshold = 20ms;
-/// Limits how long input delays the timers after a pause. It is under the interval of a heartbeat.
-constexpr Duration kMaxCatchUpDuration = 50ms;
+/// Bounds the input that precedes the timers after a pause or in a backlog: a session has about this many sockets.
+constexpr std::size_t kCatchUpEventsPerEndpoint = 8;
 constexpr std::size_t kStreamReadSize = 262'144;
 /// Only a loop with dozens of sessions has events this often.
 constexpr Duration kDefaultWakeInterval = 200us;
@@ -39,7 +39,11 @@ class EndpointLoop::State {
       handle_iteration_();
       if (!has_fired_all_timers) {
         const bool has_backlog = backlog_start_time_ < last_clock_reading_ - kPauseThreshold;
-        read_input(std::exchange(has_paused_, false) || has_backlog ? kMaxCatchUpDuration : kTimeSlice);
+        if (has_paused_ || has_backlog) {
+          catch_up();
+        } else {
+          read_input(kTimeSlice);
+        }
       } else if (has_work()) {
         wait_for_work();
       }
@@ -67,11 +71,24 @@ class EndpointLoop::State {
     const Timestamp start_time = read_clock();
     for (Timestamp now = start_time; get_next_timeout() <= now; now = read_clock()) {
       if (has_paused_ || now - start_time > kTimeSlice) return false;
-      report_lateness(now);
-      moderator_.count_events(1);
-      timers_.begin()->second->fire_timer();
+      fire_first_timer(now);
     }
     return true;
+  }
+
+  /// Reads every socket, and then fires every timer that was due before. So neither starves the other in an overload,
+  /// which only lengthens these rounds.
+  void catch_up() {
+    const Timestamp start_time = last_clock_reading_;
+    read_input(1h, kCatchUpEventsPerEndpoint * (drivers_.size() + 1));
+    while (get_next_timeout() <= start_time) fire_first_timer(read_clock());
+    has_paused_ = false;
+  }
+
+  void fire_first_timer(Timestamp now) {
+    report_lateness(now);
+    moderator_.count_events(1);
+    timers_.begin()->second->fire_timer();
   }
 
   void report_lateness(Timestamp now) {
@@ -88,12 +105,13 @@ class EndpointLoop::State {
   }
 
   /// Returns whether there was any input.
-  bool read_input(Duration max_duration) {
+  bool read_input(Duration max_duration, std::size_t max_event_count = SIZE_MAX) {
     const Timestamp deadline = read_clock() + max_duration;
     std::size_t event_count = 0;
-    for (; last_clock_reading_ < deadline && context_.poll_one() > 0; read_clock()) ++event_count;
+    for (; last_clock_reading_ < deadline && event_count < max_event_count && context_.poll_one() > 0; read_clock())
+      ++event_count;
     moderator_.count_events(event_count);
-    may_have_input_ = last_clock_reading_ >= deadline;
+    may_have_input_ = last_clock_reading_ >= deadline || event_count == max_event_count;
     backlog_start_time_ = may_have_input_ ? std::min(backlog_start_time_, last_clock_reading_) : kNever;
     report_read_delay(last_clock_reading_);
     return event_count > 0;

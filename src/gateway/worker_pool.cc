@@ -17,7 +17,10 @@ namespace {
 constexpr Duration kTakeoverDelay = 300us;
 /// The same for a thread that has work left. Without it, busy threads would keep moving workers between their caches.
 constexpr Duration kBusyTakeoverDelay = 2ms;
-constexpr Duration kStarvationProbeInterval = 250ms;
+/// A probe spins, so on a host where every core is busy it must be rare: each failure doubles the gateway's interval.
+constexpr Duration kMinStarvationProbeInterval = 250ms;
+constexpr Duration kMaxStarvationProbeInterval = 4s;
+constexpr Duration kStopPollInterval = 50ms;
 
 /// Blocks until `wake_time`, `thread_event` or input for `workers`, as far as `limits` permit.
 void wait_for_input(std::span<Worker* const> workers, EventCounter& thread_event, Timestamp wake_time,
@@ -74,13 +77,24 @@ void WorkerPool::update_assignments(ThreadState& thread) {
       assign_workers(workers_.size(), std::span(usable_thread_indexes_).first(active_count), thread.thread_index);
 }
 
+bool WorkerPool::poll_core_probe() {
+  const Timestamp now = get_monotonic_time();
+  std::unique_lock lock(usable_thread_mutex_);
+  if (now < probe_time_) return false;
+  if (now >= probe_time_ + kMaxStarvationProbeInterval) probe_interval_ = kMinStarvationProbeInterval;
+  probe_time_ = now + probe_interval_;
+  probe_interval_ = std::min(2 * probe_interval_, kMaxStarvationProbeInterval);
+  lock.unlock();
+  return probe_core_share();
+}
+
 void WorkerPool::suspend_starved_thread(std::size_t thread_index) {
   std::unique_lock lock(usable_thread_mutex_);
   if (usable_thread_indexes_.size() == 1) return;
   std::erase(usable_thread_indexes_, thread_index);
   lock.unlock();
   wake_threads();
-  while (!is_stopping_ && !probe_core_share()) std::this_thread::sleep_for(kStarvationProbeInterval);
+  while (!is_stopping_ && !poll_core_probe()) std::this_thread::sleep_for(kStopPollInterval);
   lock.lock();
   usable_thread_indexes_.insert(std::ranges::lower_bound(usable_thread_indexes_, thread_index), thread_index);
   lock.unlock();

@@ -42,6 +42,8 @@ class WorkerPool {
   void update_assignments(ThreadState& thread);
   /// Leaves the workers to the other threads until this one gets enough of a core again. The last thread keeps them.
   void suspend_starved_thread(std::size_t thread_index);
+  /// Returns whether it is the turn of a suspended thread to probe its core, and this one's probe has succeeded.
+  [[nodiscard]] bool poll_core_probe();
   /// Makes every thread wake and read its assignments again.
   void wake_threads();
   void run_thread(std::size_t thread_index);
@@ -55,6 +57,8 @@ class WorkerPool {
   std::atomic<std::uint64_t> assignment_version_ = 1;
   std::mutex usable_thread_mutex_;
   std::vector<std::size_t> usable_thread_indexes_;  // Those that are not suspended, in order. It is never empty.
+  Timestamp probe_time_ = Timestamp::min();         // Guarded by `usable_thread_mutex_`, like the next.
+  Duration probe_interval_{};
   std::atomic<bool> is_stopping_ = false;
   std::vector<EventCounter> thread_events_;
   std::vector<std::jthread> threads_;

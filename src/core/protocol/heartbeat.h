@@ -29,6 +29,14 @@ inline constexpr Duration kEarlySearchTimeout = 200ms;
   return assigned > 0ns ? std::clamp<Duration>(assigned, 100ms, 500ms) : get_primary_heartbeat_interval(round_trip);
 }
 
+/// Echoes of several gateways that are this late show an overload of the fleet, of its network or of an end's host.
+inline constexpr Duration kOverloadLateness = 100ms;
+
+/// Returns by how much a timeout is extended while echoes have `lateness`. Every timeout has a margin for jitter.
+[[nodiscard]] constexpr Duration compute_tolerance(Duration lateness) {
+  return lateness < kOverloadLateness / 2 ? Duration{} : lateness + std::min<Duration>(lateness, 1s);
+}
+
 /// Why a gateway is degraded: its process stalls, its desktops' streams stall, or its clients' datagrams are lost.
 VUORA_ENUM(DegradationCause, process_stalls, ingest_stalls, uplink_loss);
 

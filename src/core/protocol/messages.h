@@ -253,6 +253,7 @@ struct SessionUpdate {
   std::optional<AttachedClient> client;
   FlowControl flow_control;
   std::optional<FrameRate> frame_rate_target;
+  std::optional<ShortDuration> client_lateness;  // See ClientStatus::lateness.
 };
 
 /// The closed record of a client connection. The desktop hands it to another gateway, which makes a second copy.
@@ -282,6 +283,7 @@ struct ClientStatus {
   std::uint64_t next_cursor_index = 0;  // One past the newest CursorUpdate received on this connection.
   std::optional<EchoRequest> echo_request;
   std::optional<FrameRate> max_frame_rate;  // What the decoder sustains.
+  std::optional<ShortDuration> lateness;    // Of this connection's recent echoes, if that is significant.
 };
 
 /// Answers the newest EchoRequest. A new primary repeats it until `ClientStatus::highest_epoch` confirms the

@@ -169,7 +169,8 @@ class TlsAcceptor::Listener {
     } else {
       eviction_order_.set_source(handshake->id, {.is_verified = true, .id = tls.get_claims().session_id});
       const auto info = get_socket_option<tcp_info>(handshake->socket.native_handle(), IPPROTO_TCP, TCP_INFO);
-      if (Duration{info.tcpi_last_data_recv * 1ms} >= limits_.stale_dial_age) {
+      if (tls.get_request().purpose == DialPurpose::resume &&
+          Duration{info.tcpi_last_data_recv * 1ms} >= limits_.stale_dial_age) {
         hold_dial(*handshake);
       } else {
         admit_dial(handshake);

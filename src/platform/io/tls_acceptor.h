@@ -34,7 +34,7 @@ struct HandshakeLimits {
   /// The most threads for key exchanges, which run in the order of DialPurpose.
   /// With 0, the listener's thread runs them.
   std::size_t thread_count = 0;
-  /// A ClientHello that has waited `stale_dial_age` in its socket waits `stale_dial_delay` more. After a stall, the
+  /// A resuming dial that has waited `stale_dial_age` in its socket waits `stale_dial_delay` more. After a stall, the
   /// open connections then recover first, and their endpoints abandon the dials that the stall caused.
   Duration stale_dial_age = Duration::max();
   Duration stale_dial_delay{};

@@ -188,6 +188,8 @@ void ClientSideConnection::queue_peer_message(PeerChannel channel, const ClientT
 void ClientSideConnection::send_status(ClientStatus status, Timestamp now) {
   status.client_time = now;
   status.next_cursor_index = next_cursor_index_;
+  if (const Duration lateness = get_echoes().get_lasting_lateness(); lateness >= kOverloadLateness)
+    status.lateness = ShortDuration::from_duration(lateness);
   ++status_count_;
   if (!is_tunnelled()) udp_use_time_ = now;
   const Duration slack = probe_schedule_ ? Duration{} : get_heartbeat_interval() / kRequestSlackDivisor;

@@ -7,16 +7,16 @@
 
 #include "core/session/endpoint/dial_policy.h"
 #include "core/session/endpoint/gateway_connection.h"
+#include "core/session/endpoint/overload_monitor.h"
 #include "core/session/endpoint/probe_pacer.h"
 
 namespace vuora {
 
 /// How long a connection may take to become ready before the next gateway is dialled. It covers a shift start.
 inline constexpr Duration kReadyTimeout = 2s;
-/// The same during an interruption, which leaves time for two rounds of dialling.
+/// The same during an interruption, which leaves time for two rounds of dialling. Both grow by the set-up's round
+/// trips.
 inline constexpr Duration kUrgentReadyTimeout = 500ms;
-/// Both timeouts grow by the round trips of a client's set-up: TCP, TLS, the Hello and the path challenge.
-inline constexpr int kSetupRoundTripCount = 4;
 
 /// A new session repeats no dial for this long, which spares a gateway the handshakes at a shift start.
 inline constexpr Duration kFirstDialRepeatDelay = 1500ms;
@@ -55,10 +55,13 @@ class ConnectionSet {
         token_(token),
         local_clock_(config.read_clock_slew),
         policy_(config, Connection::kRole),
-        record_dial_(config.record_dial) {}
+        record_dial_(config.record_dial),
+        overload_(config.token.claims.session_id) {}
 
   [[nodiscard]] auto begin() const { return boost::make_indirect_iterator(connections_.begin()); }
   [[nodiscard]] auto end() const { return boost::make_indirect_iterator(connections_.end()); }
+  /// Returns whether the end has its primary and one standby, and nothing else.
+  [[nodiscard]] bool is_at_rest() const { return policy_.is_at_rest() && connections_.size() == 2; }
   [[nodiscard]] bool is_empty() const { return connections_.empty(); }
   /// Returns the minimum to the gateway that echoed last.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
@@ -66,21 +69,34 @@ class ConnectionSet {
   [[nodiscard]] ProbePacer& get_probes() { return probes_; }
   [[nodiscard]] const DialPolicy& get_policy() const { return policy_; }
 
-  /// Call before each round of dials.
-  void update_situation(DialPurpose purpose, const Connection* primary, Timestamp now) {
-    const auto is_spare = [primary](const Connection& connection) {
-      return &connection != primary && connection.is_responsive();
-    };
-    const auto is_queued = [this](const Connection& connection) {
-      return !connection.has_opened() && io_.is_dial_queued(connection.get_parameters().id);
-    };
-    policy_.set_situation({.purpose = purpose,
-                           .queued_dial_count = static_cast<std::size_t>(std::count_if(begin(), end(), is_queued)),
-                           .has_connection = !is_empty(),
-                           .has_answering_gateway = find_connection(&Connection::is_responsive) != nullptr,
-                           .has_spare_gateway = find_connection(is_spare) != nullptr &&
-                                                find_connection(&Connection::reaches_peer) != nullptr},
-                          now);
+  /// Call before each round of dials. The end runs `own_lateness` after it was due.
+  void update_situation(DialPurpose purpose, const Connection* primary, Duration own_lateness, Timestamp now) {
+    overload_.update_state(own_lateness, now);
+    DialSituation situation{.purpose = purpose,
+                            .overload_start_time = overload_.get_start_time(),
+                            .lateness = overload_.get_lateness(),
+                            .round_trip = round_trip_,
+                            .has_connection = !is_empty()};
+    const bool has_answering_primary = primary != nullptr && primary->is_responsive();
+    bool reaches_peer = false;
+    for (Connection& connection : *this) {
+      if (connection.is_responsive()) {
+        ++situation.answering_count;
+        situation.has_prompt_gateway |= !connection.is_overdue();
+        situation.has_spare_gateway |= &connection != primary;
+        reaches_peer |= connection.reaches_peer();
+      } else if (is_queued(connection)) {
+        ++situation.queued_dial_count;
+        if (!has_answering_primary) {
+          // Its successor would wait as long, and the gateway may have paid for this one.
+          if (policy_.is_fleet_overloaded(now)) connection.prolong_setup(now);
+        } else if (!connection.has_opened() && connection.get_parameters().dial_time < overload_.get_start_time()) {
+          connection.set_finished();  // When a stalled fleet runs again, it is spared the dials that its stall caused.
+        }
+      }
+    }
+    situation.has_spare_gateway &= reaches_peer;
+    policy_.set_situation(situation, now);
   }
 
   /// Replaces the ranking, and resolves its host names, so that a failover does not wait for DNS.
@@ -242,7 +258,7 @@ class ConnectionSet {
     const bool has_predecessor = find_gateway(opened.get_parameters().target)->may_recover(now);
     opened.mark_opened(has_predecessor ? now + kReplacementDelay : now);
     record_result(opened, DialOutcome::opened);
-    policy_.record_handshake(now);
+    policy_.record_handshake(opened.get_handshake_duration(), now);
   }
 
   /// Finishes `refused`, whose gateway has answered with `refusal`.
@@ -293,13 +309,17 @@ class ConnectionSet {
   /// Returns whether the echo is newer than every earlier one on `connection`.
   bool handle_echo(Connection& connection, const ClockOffset::Sample& sample, Timestamp now) {
     const bool was_silent = connection.get_echoes().is_silent();
-    if (!connection.get_echoes().has_echoed()) {
+    const Duration silence = connection.get_echoes().get_silence();
+    const bool is_first_echo = !connection.get_echoes().has_echoed();
+    if (is_first_echo) {
       connection.set_link_state(link_state_);
       if (auto* entry = get_ranking().find_entry(connection.get_parameters().target))
         entry->consecutive_failure_count = 0;
     }
     if (!connection.handle_echo(sample, now)) return false;
     if (was_silent && !connection.get_echoes().is_silent()) cancel_parallel_dials(connection);
+    // A client's first echo has waited for the validation of its path.
+    if (!is_first_echo || Connection::kRole == Role::desktop) record_lateness(connection, sample, silence, now);
     record_answer(connection, now);
     round_trip_ = connection.get_clock().get_min_round_trip();
     link_state_ = connection.get_clock().get_link_state();
@@ -322,6 +342,7 @@ class ConnectionSet {
 
   /// Cancels every back-off and every stalled dial, because a gateway may have returned since it was last dialled.
   void restart_search(Timestamp now) {
+    if (policy_.is_fleet_overloaded(now)) return;
     get_ranking().cancel_backoff();
     for (Connection& connection : *this) {
       const ConnectionParameters& parameters = connection.get_parameters();
@@ -360,8 +381,16 @@ class ConnectionSet {
     const bool is_probing = is_closing || find_connection(needs_probes) != nullptr;
     const bool is_fleet_at_risk =
         !policy_.is_fleet_small() || probes_.has_busy_gateway() || policy_.is_budget_spent(now);
-    const bool is_relaxed = probes_.poll_relaxation(is_probing, now) && is_fleet_at_risk && !is_closing;
-    const Duration paced_interval = is_relaxed ? ProbePacer::kMaxInterval : probes_.get_base_interval();
+    const bool is_overloaded = policy_.is_fleet_overloaded(now) && !is_closing;
+    const bool is_relaxed =
+        (probes_.poll_relaxation(is_probing, now) && is_fleet_at_risk && !is_closing) || is_overloaded;
+    Duration paced_interval = is_relaxed ? ProbePacer::kMaxInterval : probes_.get_base_interval();
+    // An answering gateway is the reference for a silent one, so the gaps in its echoes must stay tolerated.
+    if (is_overloaded) {
+      paced_interval = find_connection(&Connection::is_responsive) != nullptr
+                           ? std::clamp(overload_.get_tolerance(), paced_interval, kOverloadProbeInterval)
+                           : kOverloadProbeInterval;
+    }
     const bool has_working_primary = primary != nullptr && primary->reaches_peer();
     const bool is_probing_all = is_probing && (is_closing || !has_working_primary || needs_probes(*primary));
     const bool has_overdue_echo = is_probing && find_connection(&Connection::is_overdue) != nullptr;
@@ -370,6 +399,7 @@ class ConnectionSet {
                                                          connection.get_echoes().get_assigned_interval());
       if (has_overdue_echo) interval = std::max(kReferenceHeartbeatInterval, paced_interval);
       if (has_working_primary && &connection != primary) interval = kStandbyHeartbeatInterval;
+      if (is_overloaded) interval = &connection == primary ? kOverloadProbeInterval : kStandbyHeartbeatInterval;
       const bool is_probed = is_probing_all || connection.is_overdue() || !connection.get_echoes().has_echoed();
       // Only repeated probes distinguish lost datagrams from a failure. A gateway that answers late needs none.
       const EchoMonitor& echoes = connection.get_echoes();
@@ -378,7 +408,7 @@ class ConnectionSet {
       const Duration probe_interval = may_lose_probes || is_closing ? kProbeHeartbeatInterval : paced_interval;
       connection.set_heartbeat_interval(is_probed ? probe_interval : interval);
       connection.set_probing(probe_interval, is_probed && !is_relaxed);
-      connection.get_echoes().set_outage_grace(is_fleet_at_risk);
+      connection.get_echoes().set_tolerance(overload_.get_tolerance());
     }
     return is_probing && !is_relaxed;
   }
@@ -393,6 +423,12 @@ class ConnectionSet {
   static constexpr std::size_t kMaxUnviableConnectionCount = 2;
   // While a standby's echo is overdue, the primary's echoes at this interval show that the endpoint's own link works.
   static constexpr Duration kReferenceHeartbeatInterval = 125ms;
+  // Promise 5's limit has passed by then anyway.
+  static constexpr Duration kMinCommonSilence = 2s;
+  // Promise 5 covers an access link with this much queue.
+  static constexpr Duration kMaxAccessQueueDelay = 250ms;
+  // No end sends heartbeats less often at rest.
+  static constexpr Duration kOverloadProbeInterval = 470ms;
   // Keeps a connection through a brief disagreement between the two ends.
   static constexpr Duration kReleaseDelay = 1s;
   // Limits the handshakes that a session costs a full fleet.
@@ -417,6 +453,44 @@ class ConnectionSet {
   static constexpr Duration kReplacementDelay = 250ms;
   // A search with this many connections has enough alternatives without repeating a dial.
   static constexpr std::size_t kMaxRepeatingConnectionCount = 8;
+
+  /// Returns whether a host has accepted the dial of `connection`, which now waits for its gateway. Outside an
+  /// overload, a Welcome without an echo shows a fault of the path.
+  [[nodiscard]] bool is_queued(const Connection& connection) const {
+    if (connection.is_established()) return overload_.get_start_time() && !connection.get_echoes().has_echoed();
+    return !connection.is_closing() && (connection.has_opened() || io_.is_dial_queued(connection.get_parameters().id));
+  }
+
+  /// `silence` is what the echo in `sample` has ended.
+  void record_lateness(Connection& connection, const ClockOffset::Sample& sample, Duration silence, Timestamp now) {
+    const Duration hold_time = sample.gateway_send_time - sample.gateway_receive_time;
+    const Duration delay = now - sample.local_send_time - connection.get_clock().get_min_round_trip();
+    // The kernels tell when a client's datagrams arrived. A gateway holds a desktop's echo on purpose.
+    Duration lateness = Connection::kRole == Role::client
+                            ? std::max(hold_time + (now - sample.local_receive_time), delay - kMaxAccessQueueDelay)
+                            : std::max(delay - hold_time, connection.get_peer_lateness());
+    // A stalled fleet resumes unevenly.
+    for (Connection& other : *this) {
+      const Duration common_silence = std::min(silence, other.get_echoes().get_silence());
+      if (common_silence < kMinCommonSilence) continue;
+      other.get_echoes().record_lateness(common_silence, now);
+      lateness = std::max(lateness, common_silence);
+    }
+    connection.get_echoes().record_lateness(lateness, now);
+    overload_.set_common_lateness(compute_common_lateness(), now);
+    for (Connection& other : *this) other.get_echoes().set_tolerance(overload_.get_tolerance());
+  }
+
+  /// Returns the lateness that two gateways share, or that of the only one.
+  [[nodiscard]] Duration compute_common_lateness() const {
+    boost::container::static_vector<Duration, kMaxConnectionCount> values;
+    for (const Connection& connection : *this) {
+      if (connection.is_established() && connection.get_echoes().has_lateness_sample())
+        values.push_back(connection.get_echoes().get_lateness());
+    }
+    std::ranges::sort(values, std::greater{});
+    return values.empty() ? Duration{} : values[std::min<std::size_t>(1, values.size() - 1)];
+  }
 
   [[nodiscard]] Duration get_dial_repeat_interval(std::size_t attempt_count) const {
     if (attempt_count > 1 && policy_.has_spare_in_large_fleet()) return kSlowDialRepeatInterval;
@@ -493,6 +567,7 @@ class ConnectionSet {
   UnslewedClock local_clock_;
   DialPolicy policy_;
   std::function<void(const DialRecord&)> record_dial_;
+  OverloadMonitor overload_;
   ProbePacer probes_;
   DialTarget walk_target_;
   Timestamp walk_time_ = Timestamp::min();

@@ -12,6 +12,8 @@
 namespace vuora {
 namespace {
 
+// While echoes are later than a frame may be, grants are this many times their lateness apart.
+constexpr int kLateGrantIntervalFactor = 8;
 // How long a closing desktop searches for an unreachable client. It finds a running one within promise 5's 2 s.
 constexpr Duration kClientSearchTimeout = 3s;
 // A client whose link works sends a heartbeat within this time, and its stream is then not in TCP's back-off.
@@ -148,8 +150,14 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   [[nodiscard]] bool can_send_frames() const { return can_seal() && !frames_.is_awaiting_position(); }
 
+  /// Returns whether a keyframe would be late, and only add to the overload that makes it so.
+  [[nodiscard]] bool is_grant_futile(Timestamp now) const {
+    const Duration lateness = primary_->get_echoes().get_lasting_lateness();
+    return lateness >= kFrameDeadline && now < grant_time_ + (kLateGrantIntervalFactor * lateness);
+  }
+
   void release_deferred_grant(Timestamp now) {
-    if (!can_send_frames()) return;
+    if (!deferred_grant_ || !can_send_frames() || is_grant_futile(now)) return;
     if (const auto grant = std::exchange(deferred_grant_, std::nullopt)) handle_keyframe_grant(*primary_, *grant, now);
   }
 
@@ -288,7 +296,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   void handle_keyframe_grant(const DesktopSideConnection& connection, const KeyframeGrant& grant, Timestamp now) {
     if (&connection != primary_ || is_close_requested()) return;
-    if (!can_send_frames()) {
+    if (!can_send_frames() || is_grant_futile(now)) {
       deferred_grant_ = grant;
       if (frames_.is_awaiting_position()) primary_->send_probe(now);
       return;
@@ -443,9 +451,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   EpochController epochs_;
   CarriedPath path_;
   std::optional<std::uint64_t> activated_client_id_;  // Until that client has ended, or has its FinalOutcomes.
-  std::optional<KeyframeGrant> deferred_grant_;       // It arrived before the client's key share or position.
-  std::optional<Timestamp> end_time_;                 // Of the first SessionEnd.
-  bool has_contact_after_end_ = false;                // The client has reported since SessionEnd could have reached it.
+  std::optional<KeyframeGrant> deferred_grant_;  // It arrived before the client's key share or position, or was futile.
+  std::optional<Timestamp> end_time_;            // Of the first SessionEnd.
+  bool has_contact_after_end_ = false;           // The client has reported since SessionEnd could have reached it.
   std::optional<Timestamp> end_repeat_time_;
   std::optional<Timestamp> client_search_deadline_;
   std::optional<GrantAnswer> grant_answer_;  // For the newest grant, until the next keyframe.

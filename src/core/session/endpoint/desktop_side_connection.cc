@@ -122,7 +122,7 @@ bool DesktopSideConnection::reaches_peer() const { return has_client() && !attac
 bool DesktopSideConnection::is_reported_failed(Timestamp now) const {
   // A full queue in the access link can drop every echo of the busier connection for a while.
   return attachment_ && attachment_->failure_report_time > now - kFailureReportLifetime &&
-         !has_delivered_since(now - kFrameDeadline);
+         !has_delivered_since(now - kFrameDeadline - get_echoes().get_tolerance());
 }
 
 bool DesktopSideConnection::is_ready(Timestamp now) const {

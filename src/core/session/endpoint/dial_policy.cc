@@ -1,5 +1,7 @@
 #include "core/session/endpoint/dial_policy.h"
 
+#include <array>
+
 namespace vuora {
 namespace {
 
@@ -7,8 +9,15 @@ namespace {
 constexpr Duration kResetWindow = 2s;
 // An end that has found a gateway after a restart waits this long for the other one, before it dials a second.
 constexpr Duration kMeetingTimeout = 250ms;
-// If this many gateways have received a dial and not answered, the whole fleet is stalled.
-constexpr std::size_t kStalledFleetDialCount = 5;
+// In an overload, an end that reaches a gateway dials at this interval, and any other at this multiple of the lateness.
+constexpr Duration kOverloadDialInterval = 30s;
+constexpr int kOverloadDialFactor = 4;
+// While no gateway answers, a dial has a round trip and this long to be accepted by its host, before the next one.
+constexpr Duration kAcceptMargin = 40ms;
+// The first, second and any further accepted dial then have this long for an echo.
+constexpr std::array<Duration, 3> kQueuedDialTimeouts{600ms, 2400ms, 10s};
+// A session still has its picture within 5 s of a gateway's start.
+constexpr Duration kMaxLoginRepeatInterval = 3s;
 // A congested network delays the answers of all gateways for less time.
 constexpr Duration kOutageTimeout = 3s;
 // A dial after a silence of this length is free, because it may belong to an outage.
@@ -31,8 +40,7 @@ void DialPolicy::set_situation(const DialSituation& situation, Timestamp now) {
   if (situation.purpose != DialPurpose::standby) trouble_time_ = now;
   if (now - trouble_time_ >= kRefillDelay) budget_.refill_total();
   if (situation.purpose == DialPurpose::standby && situation.has_spare_gateway) budget_.end_backoff();
-  if (situation.queued_dial_count >= kStalledFleetDialCount) budget_.defer_past(now);
-  if (!std::exchange(has_new_reset_, false) || is_fleet_restarting_ || situation.has_answering_gateway ||
+  if (!std::exchange(has_new_reset_, false) || is_fleet_restarting_ || situation.answering_count > 0 ||
       is_fleet_small())
     return;
   const auto is_reset = [now](const GatewayRanking::Entry& entry) { return entry.reset_time > now - kResetWindow; };
@@ -45,8 +53,40 @@ void DialPolicy::set_situation(const DialSituation& situation, Timestamp now) {
   budget_.restart_at(now);
 }
 
+bool DialPolicy::is_fleet_overloaded(Timestamp now) const {
+  const Duration setup_duration = (kSetupRoundTripCount * situation_.round_trip) + kOverloadLateness;
+  return situation_.overload_start_time ||
+         (!situation_.has_prompt_gateway && situation_.queued_dial_count > 0 && now >= dial_time_ + setup_duration);
+}
+
+Timestamp DialPolicy::get_hold_end_time() const {
+  Duration delay{};
+  if (const std::optional<Timestamp> start_time = situation_.overload_start_time) {
+    if (situation_.count_reached_gateways() > 0) return std::max(dial_time_, *start_time) + kOverloadDialInterval;
+    delay = kOverloadDialFactor * situation_.lateness;
+  }
+  // A distant client has no time to dial one gateway after another.
+  if (situation_.has_prompt_gateway || situation_.round_trip > kLongRoundTrip) return dial_time_ + delay;
+  if (situation_.queued_dial_count > 0) {
+    const std::size_t index = situation_.queued_dial_count - (is_fleet_restarting_ ? 0 : 1);
+    delay += kQueuedDialTimeouts[std::min(index, kQueuedDialTimeouts.size() - 1)];
+  } else if (answer_time_ != Timestamp::min() && situation_.has_connection) {
+    delay += situation_.round_trip + kAcceptMargin;
+  }
+  return dial_time_ + delay;
+}
+
+bool DialPolicy::is_held(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const {
+  if (is_fleet_small() || now >= get_hold_end_time()) return false;
+  if (payer != Payer::prepaid || entry.failure_count > 0) return true;
+  // An end follows its desktop or a referral also in an overload, if it has too few gateways for a session in trouble.
+  return situation_.overload_start_time &&
+         (situation_.purpose == DialPurpose::standby || situation_.count_reached_gateways() >= 2);
+}
+
 bool DialPolicy::permits_dial(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const {
   if (entry.invited_time) return now >= *entry.invited_time;
+  if (is_held(entry, payer, now)) return false;
   if (counts_towards_total(entry, payer, now) && is_budget_spent(now)) return false;
   if (is_fleet_small()) return now >= entry.retry_time;
   if (now < (situation_.has_spare_gateway ? entry.relaxed_retry_time : entry.retry_time)) return false;
@@ -62,7 +102,8 @@ bool DialPolicy::permits_dial(const GatewayRanking::Entry& entry, Payer payer, T
 
 void DialPolicy::record_dial(GatewayRanking::Entry& entry, Payer payer, Timestamp now) {
   if (counts_towards_total(entry, payer, now)) charge_total(now);
-  entry.dial_time = now;
+  entry.dial_time = dial_time_ = now;
+  first_dial_time_ = std::min(first_dial_time_, now);
   if (is_fleet_restarting_) entry.reset_time = now + 1ns;
   entry.referral_time = Timestamp::min();
   const bool is_invited = std::exchange(entry.invited_time, std::nullopt).has_value();
@@ -72,14 +113,23 @@ void DialPolicy::record_dial(GatewayRanking::Entry& entry, Payer payer, Timestam
   } else {
     budget_.charge_dial(DialBudget::Kind::needed, now);
     // Dials that no host accepts cost the fleet nothing, and must find the end of an outage at once.
-    if (situation_.has_answering_gateway || situation_.queued_dial_count > 0) budget_.back_off(now);
+    if (situation_.answering_count > 0 || situation_.queued_dial_count > 0) budget_.back_off(now);
   }
 }
 
 bool DialPolicy::acquire_repetition(Timestamp now) {
-  if (!is_dial_costly(now)) return true;
-  if (is_budget_spent(now)) return false;
-  charge_total(now);
+  // A host that accepts a dial shows that the link works, so the other streams are only waiting too.
+  if (!is_fleet_small() && situation_.queued_dial_count > 0 && !situation_.has_prompt_gateway) return false;
+  if (situation_.overload_start_time && now < get_hold_end_time()) return false;
+  // A seed address that is too busy to accept dials looks like an outage.
+  if (answer_time_ == Timestamp::min() &&
+      now - dial_time_ < std::min((dial_time_ - first_dial_time_) / 2, kMaxLoginRepeatInterval))
+    return false;
+  if (is_dial_costly(now)) {
+    if (is_budget_spent(now)) return false;
+    charge_total(now);
+  }
+  dial_time_ = now;
   return true;
 }
 
@@ -107,13 +157,13 @@ void DialPolicy::record_busy_gateway(const DialTarget& target, Duration retry_de
   if (situation_.purpose != DialPurpose::standby) budget_.defer_past(retry_time);
 }
 
-void DialPolicy::record_handshake(Timestamp now) {
+void DialPolicy::record_handshake(Duration duration, Timestamp now) {
   if (!std::exchange(is_fleet_restarting_, false)) return;
   for (GatewayRanking::Entry& entry : ranking_.get_entries()) {
     ranking_.clear_failures(entry.target, now);
     entry.consecutive_failure_count = 0;
   }
-  budget_.restart_at(now + kMeetingTimeout);
+  budget_.restart_at(now + std::max(kMeetingTimeout, 2 * duration));
 }
 
 }  // namespace vuora

@@ -1,18 +1,28 @@
 #pragma once
 
+#include "core/protocol/heartbeat.h"
 #include "core/session/endpoint/dial_budget.h"
 #include "core/session/endpoint/gateway_ranking.h"
 
 namespace vuora {
 
+/// A client's set-up takes this many round trips: TCP, TLS, the Hello and the path challenge.
+inline constexpr int kSetupRoundTripCount = 4;
+
 /// What an end has, which decides how eagerly it dials.
 struct DialSituation {
   DialPurpose purpose = DialPurpose::login;
-  std::size_t queued_dial_count = 0;  // See EndpointIo::is_dial_queued.
-  bool has_connection = false;        // In any phase.
-  bool has_answering_gateway = false;
+  std::size_t answering_count = 0;
+  std::size_t queued_dial_count = 0;             // Those that a host has accepted, and that wait for their gateway.
+  std::optional<Timestamp> overload_start_time;  // As in OverloadMonitor, like the next.
+  Duration lateness{};
+  Duration round_trip{};
+  bool has_connection = false;      // In any phase.
+  bool has_prompt_gateway = false;  // Its echo is not even overdue.
   /// The end is in contact with the other one, and a gateway other than the primary answers.
   bool has_spare_gateway = false;
+
+  [[nodiscard]] std::size_t count_reached_gateways() const { return answering_count + queued_dial_count; }
 };
 
 /// Decides whether an end may dial a gateway now: by that gateway's back-off, and by the end's budget.
@@ -31,7 +41,12 @@ class DialPolicy {
   [[nodiscard]] bool is_fleet_restarting() const { return is_fleet_restarting_; }
   /// Returns whether the fleet restarts, or an earlier dial still waits in a gateway.
   [[nodiscard]] bool is_fleet_unresponsive() const { return is_fleet_restarting_ || situation_.queued_dial_count > 0; }
+  /// Returns whether the end's link works, and yet its gateways answer late or not at all.
+  [[nodiscard]] bool is_fleet_overloaded(Timestamp now) const;
   [[nodiscard]] bool has_spare_in_large_fleet() const { return situation_.has_spare_gateway && !is_fleet_small(); }
+  [[nodiscard]] bool is_at_rest() const {
+    return situation_.purpose == DialPurpose::standby && situation_.has_spare_gateway;
+  }
   [[nodiscard]] DialPurpose get_purpose() const { return situation_.purpose; }
 
   void set_situation(const DialSituation& situation, Timestamp now);
@@ -49,9 +64,12 @@ class DialPolicy {
   /// The host of `target` has reset or refused a connection.
   void record_reset(const DialTarget& target, Timestamp now);
   void record_busy_gateway(const DialTarget& target, Duration retry_delay, Timestamp now);
-  void record_handshake(Timestamp now);
+  void record_handshake(Duration duration, Timestamp now);
 
  private:
+  /// Returns the time before which another dial would only add to the fleet's load.
+  [[nodiscard]] Timestamp get_hold_end_time() const;
+  [[nodiscard]] bool is_held(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const;
   void charge_total(Timestamp now);
   /// Returns whether the total budget applies. In an outage it does not: dials then reach no gateway, and must find its
   /// end.
@@ -66,7 +84,9 @@ class DialPolicy {
   bool is_fleet_restarting_ = false;
   Timestamp restart_time_;
   Timestamp answer_time_ = Timestamp::min();
-  Timestamp trouble_time_;  // When the session last lacked a working primary.
+  Timestamp first_dial_time_ = kNever;
+  Timestamp dial_time_ = Timestamp::min();  // Of the latest dial of any kind.
+  Timestamp trouble_time_;                  // When the session last lacked a working primary.
   bool has_new_reset_ = false;
 };
 

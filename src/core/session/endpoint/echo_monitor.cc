@@ -1,6 +1,7 @@
 #include "core/session/endpoint/echo_monitor.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace vuora {
@@ -12,9 +13,6 @@ constexpr Duration kOverdueTimeout = 60ms;
 constexpr Duration kSilenceTimeout = 520ms;
 // After an outage of the endpoint's own link, a gateway has this long to echo before it counts as failed.
 constexpr Duration kMinOtherEchoDuration = 280ms;
-// The same after an outage that has exceeded promise 5's limit anyway.
-constexpr Duration kLongOutageDuration = 2s;
-constexpr Duration kOutageGraceDuration = 1s;
 // A gap between the answers of other gateways that exceeds a round trip by this much is an outage of the endpoint.
 constexpr Duration kMaxOtherEchoGap = 200ms;
 // Each direction of a stream leaves TCP's back-off at its own time, so an echo this late does not end a silence.
@@ -23,6 +21,7 @@ constexpr Duration kStaleEchoDelay = 1400ms;
 constexpr Duration kMinRecordedStall = 100ms;
 // While an echo is due, a running endpoint advances the time more often than this.
 constexpr Duration kMinOwnPause = kOverdueTimeout + 15ms;
+constexpr Duration kLatenessHalfLife = 1s;
 
 /// Appends `value`, and removes the oldest element first if `values` is full.
 void append_bounded(auto& values, const auto& value) {
@@ -42,7 +41,7 @@ void EchoMonitor::record_heartbeat(Duration max_echo_delay, Timestamp now) {
 bool EchoMonitor::record_echo(Timestamp echoed_time, Timestamp now) {
   if (echoed_time_ >= echoed_time || echoed_time > now) return false;
   advance_time(now);
-  if (has_echoed()) record_stall(std::max(due_time_, pause_end_time_), now);
+  if (has_echoed() && due_time_ != kNever) record_stall(std::max(due_time_ + tolerance_, pause_end_time_), now);
   echoed_time_ = echoed_time;
   unanswered_heartbeats_.erase(
       unanswered_heartbeats_.begin(),
@@ -50,7 +49,8 @@ bool EchoMonitor::record_echo(Timestamp echoed_time, Timestamp now) {
   due_time_ = kNever;
   for (const Heartbeat& heartbeat : unanswered_heartbeats_) due_time_ = std::min(due_time_, heartbeat.due_time);
   const Duration delay = now - echoed_time - round_trip_;
-  unanswered_time_ = is_silent() && delay >= kStaleEchoDelay ? std::min(unanswered_time_, delay) : Duration{};
+  unanswered_time_ =
+      is_silent() && delay >= kStaleEchoDelay + tolerance_ ? std::min(unanswered_time_, delay) : Duration{};
   is_last_echo_late_ = delay >= kOverdueTimeout / 2;
   other_echo_time_.reset();
   other_echo_duration_ = {};
@@ -63,6 +63,13 @@ void EchoMonitor::record_stall(Timestamp start_time, Timestamp now) {
   stalls_.back().end_time = now;
 }
 
+void EchoMonitor::record_lateness(Duration lateness, Timestamp now) {
+  const double half_life_count =
+      to_seconds(now - std::exchange(lateness_time_, now).value_or(now)) / to_seconds(kLatenessHalfLife);
+  last_samples_ = {lateness, last_samples_[0]};
+  lateness_ = std::max(lateness, from_seconds(to_seconds(lateness_) * std::exp2(-std::max(half_life_count, 0.0))));
+}
+
 void EchoMonitor::record_round_trip(Duration round_trip) {
   append_bounded(round_trips_, std::max(round_trip, Duration{}));
   round_trip_ = std::ranges::min(round_trips_);
@@ -71,7 +78,7 @@ void EchoMonitor::record_round_trip(Duration round_trip) {
 void EchoMonitor::record_other_echo(Timestamp now) {
   if (now <= due_time_) return;
   const Duration gap = now - std::exchange(other_echo_time_, now).value_or(now);
-  other_echo_duration_ = gap > round_trip_ + kMaxOtherEchoGap ? Duration{} : other_echo_duration_ + gap;
+  other_echo_duration_ = gap > round_trip_ + kMaxOtherEchoGap + tolerance_ ? Duration{} : other_echo_duration_ + gap;
 }
 
 void EchoMonitor::advance_time(Timestamp now) {
@@ -83,17 +90,17 @@ void EchoMonitor::advance_time(Timestamp now) {
 
 Timestamp EchoMonitor::get_overdue_time() const {
   if (due_time_ == kNever || is_overdue()) return kNever;
-  return std::max(due_time_, time_) + kOverdueTimeout - unanswered_time_;
+  return std::max(due_time_, time_) + kOverdueTimeout + tolerance_ - unanswered_time_;
 }
 
-bool EchoMonitor::is_overdue() const { return unanswered_time_ >= kOverdueTimeout; }
+bool EchoMonitor::is_overdue() const { return get_unanswered_time() >= kOverdueTimeout; }
 
-bool EchoMonitor::is_silent() const { return unanswered_time_ >= kSilenceTimeout; }
+bool EchoMonitor::is_silent() const { return get_unanswered_time() >= kSilenceTimeout; }
+
+bool EchoMonitor::is_silent_without_tolerance() const { return unanswered_time_ >= kSilenceTimeout; }
 
 bool EchoMonitor::has_failed() const {
-  const bool has_grace = has_outage_grace_ && unanswered_time_ - other_echo_duration_ >= kLongOutageDuration;
-  return has_echoed() && is_silent() &&
-         other_echo_duration_ >= (has_grace ? kOutageGraceDuration : kMinOtherEchoDuration);
+  return has_echoed() && is_silent() && other_echo_duration_ >= kMinOtherEchoDuration;
 }
 
 EchoMonitor::StallSummary EchoMonitor::summarize_stalls(Duration window, Timestamp now) const {

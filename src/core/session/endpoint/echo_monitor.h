@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <optional>
 
@@ -27,9 +29,16 @@ class EchoMonitor {
   /// Records an answer from another gateway, which shows that the endpoint's own link and process work.
   void record_other_echo(Timestamp now);
   void advance_time(Timestamp now);
-  /// After a long silence of all gateways, gives this one longer to follow the others. A stalled fleet resumes
-  /// unevenly.
-  void set_outage_grace(bool has_grace) { has_outage_grace_ = has_grace; }
+  /// Records that the gateway and this end together took `lateness` too long for an echo.
+  void record_lateness(Duration lateness, Timestamp now);
+  [[nodiscard]] bool has_lateness_sample() const { return lateness_time_.has_value(); }
+  /// Returns the peak of the recent samples. It decays only with new ones.
+  [[nodiscard]] Duration get_lateness() const { return lateness_; }
+  /// Returns the lower of the last two samples, which ignores a lone stall.
+  [[nodiscard]] Duration get_lasting_lateness() const { return std::min(last_samples_[0], last_samples_[1]); }
+  /// Every echo is due this much later, also the ones that are already unanswered.
+  void set_tolerance(Duration tolerance) { tolerance_ = tolerance; }
+  [[nodiscard]] Duration get_tolerance() const { return tolerance_; }
   /// See ClientEcho::heartbeat_interval.
   void set_assigned_interval(Duration interval) { assigned_interval_ = interval; }
   [[nodiscard]] Duration get_assigned_interval() const { return assigned_interval_; }
@@ -38,11 +47,14 @@ class EchoMonitor {
   /// Returns the minimum of the last few samples, which follows a change of route and ignores a stall.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   /// Returns for how long an echo has been due.
-  [[nodiscard]] Duration get_unanswered_time() const { return unanswered_time_; }
+  [[nodiscard]] Duration get_unanswered_time() const { return std::max(unanswered_time_ - tolerance_, Duration{}); }
+  /// The same, without the tolerance.
+  [[nodiscard]] Duration get_silence() const { return unanswered_time_; }
   /// Returns when is_overdue will become true unless an echo arrives; kNever if it is true or no echo is expected.
   [[nodiscard]] Timestamp get_overdue_time() const;
   [[nodiscard]] bool is_overdue() const;
   [[nodiscard]] bool is_silent() const;
+  [[nodiscard]] bool is_silent_without_tolerance() const;
   /// Meaningful only for heartbeats that the gateway echoes at once.
   [[nodiscard]] bool is_last_echo_late() const { return is_last_echo_late_; }
   /// Returns whether the gateway is silent although another gateway has kept echoing.
@@ -70,7 +82,10 @@ class EchoMonitor {
   Duration round_trip_{};
   Duration assigned_interval_{};
   bool is_last_echo_late_ = false;
-  bool has_outage_grace_ = false;
+  Duration lateness_{};
+  std::array<Duration, 2> last_samples_{};
+  std::optional<Timestamp> lateness_time_;
+  Duration tolerance_{};
   // The latest uninterrupted run of answers from other gateways while this gateway's echo was due.
   std::optional<Timestamp> other_echo_time_;
   Duration other_echo_duration_{};

@@ -84,6 +84,7 @@ void EpochController::continue_client_search(Timestamp now) {
 }
 
 void EpochController::handle_update(DesktopSideConnection& connection, const SessionUpdate& update, Timestamp now) {
+  connection.set_peer_lateness(update.client_lateness.value_or(ShortDuration{}).to_duration());
   if (update.echoed_desktop_time) {
     connections_.handle_echo(
         connection, {*update.echoed_desktop_time, update.gateway_time - update.hold_time, update.gateway_time, now},
@@ -199,7 +200,8 @@ void EpochController::update_connections(Timestamp now) {
   if (now < disconnect_deadline_) return;
   if (disconnect_deadline_) end_epoch(MoveCause::client_disconnected, now);
   if (primary_ != nullptr) {
-    is_gateway_fault_excluded_ = primary_->get_echoes().is_silent() && (is_gateway_fault_excluded_ || is_isolated());
+    is_gateway_fault_excluded_ =
+        primary_->get_echoes().is_silent_without_tolerance() && (is_gateway_fault_excluded_ || is_isolated());
   }
   track_outage(now);
   const auto is_failed_standby = [this](const DesktopSideConnection& connection) {
@@ -311,13 +313,15 @@ std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
   if (primary_ == nullptr) return move_cause_;
   if (primary_->is_reported_failed(now) && !primary_->get_echoes().has_failed()) return MoveCause::client_report;
   const EchoMonitor& echoes = primary_->get_echoes();
-  if ((primary_->is_degraded() || is_primary_stalling(now)) && !echoes.has_failed()) return MoveCause::gateway_degraded;
+  if ((primary_->is_degraded() || is_primary_stalling(now)) && !echoes.has_failed() &&
+      !connections_.get_policy().is_fleet_overloaded(now))
+    return MoveCause::gateway_degraded;
   if (echoes.is_silent() || (placement_.is_client_distant() && echoes.get_unanswered_time() >= kEarlySearchTimeout)) {
     return MoveCause::gateway_silent;
   }
   if (pending_move_ && now < pending_move_->expiry_time) return pending_move_->request.cause;
   // The client may be cut off from every connected gateway, and then needs another one to report through.
-  if (!primary_->reaches_peer()) return MoveCause::client_report;
+  if (!primary_->reaches_peer() && !connections_.get_policy().is_fleet_overloaded(now)) return MoveCause::client_report;
   return std::nullopt;
 }
 

@@ -39,13 +39,18 @@ bool GatewayConnection::is_responsive() const {
 }
 
 bool GatewayConnection::has_expired(Timestamp now) const {
-  return now >= deadline_ || echoes_.get_unanswered_time() >= kAbandonTimeout;
+  return now >= deadline_ || echoes_.get_silence() >= kAbandonTimeout;
 }
 
 void GatewayConnection::mark_opened(Timestamp hello_time) {
   hello_time_ = hello_time;
   echoes_.record_round_trip(std::min(get_handshake_round_trip(), kMaxAssumedRoundTrip));
   deadline_ = std::max(deadline_, hello_time + kRetrySetupTimeout);
+}
+
+void GatewayConnection::prolong_setup(Timestamp now) {
+  deadline_ = std::max(deadline_, parameters_.dial_time + kAbandonTimeout);
+  needed_time_ = std::max(needed_time_, now - 1ns);
 }
 
 bool GatewayConnection::poll_hello(Timestamp now) {

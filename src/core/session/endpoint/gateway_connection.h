@@ -61,6 +61,9 @@ class GatewayConnection {
   void set_link_state(const ClockOffset::LinkState& link) { clock_.set_prior(get_handshake_round_trip(), link); }
 
   [[nodiscard]] bool is_overdue() const { return is_established() && echoes_.has_echoed() && echoes_.is_overdue(); }
+  /// Returns what the other end has last reported through this gateway.
+  [[nodiscard]] Duration get_peer_lateness() const { return peer_lateness_; }
+  void set_peer_lateness(Duration lateness) { peer_lateness_ = lateness; }
   void set_heartbeat_interval(Duration interval) { heartbeat_interval_ = interval; }
   /// `is_probed` is false for a connection that the end leaves at rest.
   void set_probing(Duration interval, bool is_probed) {
@@ -80,6 +83,8 @@ class GatewayConnection {
 
   /// Returns true on the first call.
   [[nodiscard]] bool mark_dial_ended() { return !std::exchange(has_dial_ended_, true); }
+  /// Keeps a connection that has not echoed yet for as long as its gateway may.
+  void prolong_setup(Timestamp now);
   /// The handshake has completed.
   void mark_opened(Timestamp hello_time);
   [[nodiscard]] bool has_opened() const { return hello_time_ != kNever; }
@@ -172,6 +177,7 @@ class GatewayConnection {
   Timestamp excluded_send_time_ = kNever;
   Duration heartbeat_interval_ = kProbeHeartbeatInterval;
   Duration probe_interval_ = kProbeHeartbeatInterval;
+  Duration peer_lateness_{};
   EchoMonitor echoes_;
   ClockOffset clock_;
   Encoder encoder_;

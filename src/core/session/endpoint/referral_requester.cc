@@ -8,6 +8,7 @@ constexpr int kReferralIntervalDivisor = 8;
 constexpr Duration kMinReferralInterval = 200ms;
 constexpr Duration kMaxUrgentReferralInterval = 500ms;
 constexpr Duration kMaxReferralInterval = 10s;
+constexpr Duration kOverloadReferralInterval = 2s;
 // A gateway that has failed to answer is not asked for again within this time of the dial.
 constexpr Duration kFailedGatewayExclusion = 8s;
 // The same for one that the session has rejected. By then the other gateways know if it is full.
@@ -28,7 +29,8 @@ void ReferralRequester::update_request(std::optional<ReferralNeed> need, const D
   if (!need) return;
   const Duration interval = std::clamp((now - need_start_time_) / kReferralIntervalDivisor, kMinReferralInterval,
                                        is_urgent_need(*need) ? kMaxUrgentReferralInterval : kMaxReferralInterval);
-  if (request_time_ > now - interval) return;
+  if (request_time_ > now - (connections_.get_policy().is_fleet_overloaded(now) ? kOverloadReferralInterval : interval))
+    return;
   DesktopSideConnection* adviser = nullptr;
   for (DesktopSideConnection& connection : connections_) {
     if (connection.is_responsive() && !connection.is_overdue() && (adviser == nullptr || adviser == primary))

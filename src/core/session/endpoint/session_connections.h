@@ -232,6 +232,8 @@ class SessionConnections : public Interface {
   // The resolution of dial, release and close timers, which need no timer of their own.
   static constexpr Duration kUpdateInterval = EchoMonitor::kMaxTimeStep;
   static constexpr Duration kUrgentUpdateInterval = 25ms;
+  // At rest, each heartbeat and each echo causes an update anyway.
+  static constexpr Duration kRestUpdateInterval = 500ms;
   static constexpr Duration kDeliveryTimeout = 3s;
   // The rest is for the connections' own close and linger timeouts.
   static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
@@ -243,7 +245,7 @@ class SessionConnections : public Interface {
   static constexpr std::size_t kLastHandoverDialCount = 4;
 
   [[nodiscard]] static bool is_answering(const Connection& connection) {
-    return connection.get_echoes().get_unanswered_time() < StateReporter::kOutageTimeout;
+    return connection.get_echoes().get_silence() < StateReporter::kOutageTimeout;
   }
 
   [[nodiscard]] bool reaches_gateway() const {
@@ -395,11 +397,12 @@ class SessionConnections : public Interface {
   }
 
   void update_session(Timestamp now) {
+    const Duration own_lateness = now - update_time_;
     for (Connection& connection : connections_) connection.get_echoes().advance_time(now);
     send_due_hellos(now);
     remove_finished_connections(now);
     poll_close_request(now);
-    connections_.update_situation(get_dial_purpose(), primary_, now);
+    connections_.update_situation(get_dial_purpose(), primary_, own_lateness, now);
     if (close_reason_) {
       continue_close(*close_reason_, now);
     } else {
@@ -411,8 +414,12 @@ class SessionConnections : public Interface {
     send_handovers(now);
     if (close_reason_ && now >= settle_deadline_) finish_close(*close_reason_, now);
     const bool is_probing = connections_.update_heartbeat_intervals(primary_, is_closing(), now);
-    const bool is_urgent = is_probing || primary_ == nullptr || primary_->is_closing() || is_close_requested();
-    update_time_ = now + (is_urgent ? kUrgentUpdateInterval : kUpdateInterval);
+    const bool is_urgent =
+        is_probing || is_close_requested() ||
+        ((primary_ == nullptr || primary_->is_closing()) && !connections_.get_policy().is_fleet_overloaded(now));
+    const Duration interval =
+        connections_.is_at_rest() && handovers_.is_empty() ? kRestUpdateInterval : kUpdateInterval;
+    update_time_ = now + (is_urgent ? kUrgentUpdateInterval : interval);
   }
 
   [[nodiscard]] bool is_replaced_client() const {

@@ -79,7 +79,7 @@ bool ClientConnection::is_silent(Timestamp now) const {
   const Duration interval = record_.identity.epoch == 0
                                 ? kStandbyHeartbeatInterval
                                 : get_primary_heartbeat_interval(round_trip, echoes_.get_assigned_interval());
-  return get_silence(now) > interval + round_trip + kClientSilenceMargin;
+  return get_silence(now) > interval + round_trip + kClientSilenceMargin + get_tolerance();
 }
 
 void ClientConnection::handle_client_record(const ClientRecord& record) {
@@ -144,7 +144,7 @@ AttachedClient ClientConnection::create_checkpoint(Timestamp now) {
 
 bool ClientConnection::poll_client_checkpoint(Timestamp now) {
   const bool is_desktop_overdue =
-      is_echo_held_ || replication_window_.get_unreplicated_age(now) >= kDesktopReplicationTimeout;
+      is_echo_held_ || replication_window_.get_unreplicated_age(now) >= kDesktopReplicationTimeout + get_tolerance();
   if (now < client_checkpoint_time_ && !is_desktop_overdue) return false;
   client_checkpoint_time_ = kNever;
   const std::int64_t sent_count = record_.transport.sent.datagram_count;
@@ -186,7 +186,7 @@ void ClientConnection::send_echo(Timestamp now) {
   echo.first_frame_index = first_frame_index_;
   const bool is_distant = echoes_.get_round_trip().to_duration() > kLongRoundTrip;
   echo.is_desktop_attached =
-      desktop_heartbeat_time_ > now - (is_distant ? kEarlySearchTimeout : kDesktopSilenceTimeout);
+      desktop_heartbeat_time_ > now - get_tolerance() - (is_distant ? kEarlySearchTimeout : kDesktopSilenceTimeout);
   echo.is_degraded = context_.core.get_health().is_degraded(now);
   if (const Route& route = path_.get_status().route; status_.echo_request && !route.is_tunnelled) {
     const std::uint64_t network_id = compute_network_id(route.address);

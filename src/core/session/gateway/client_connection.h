@@ -74,6 +74,10 @@ class ClientConnection final : private PathSender::Observer {
   void list_hot_memory(SessionMemory& memory) const;
   /// Returns whether the client's silence is longer than the loss of a few heartbeats explains.
   [[nodiscard]] bool is_silent(Timestamp now) const;
+  /// Returns by how much timeouts are extended, because the client reports that its echoes are late.
+  [[nodiscard]] Duration get_tolerance() const {
+    return compute_tolerance(status_.lateness.value_or(ShortDuration{}).to_duration());
+  }
 
  private:
   void handle_frame_sent(const FrameTransfer& transfer) override { frame_observer_->handle_frame_sent(transfer); }

@@ -143,6 +143,7 @@ void DesktopControl::send_update(Timestamp now) {
   }
   if (connection != nullptr && connection->is_attached()) {
     update.client = connection->create_checkpoint(now);
+    update.client_lateness = connection->get_client_status().lateness;
     update.client->instance_id = peers_.get_client()->stream.get_instance_id();
     update.client->instance_age = now - peers_.get_client()->stream.get_instance_start_time();
   }

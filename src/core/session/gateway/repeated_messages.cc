@@ -53,7 +53,7 @@ void LossNoticeSender::send_notices(Timestamp now) {
   if (max_count > 0 && notices.size() > max_count && !connection_.is_silent(now))
     send_backlog(notices.subspan(max_count), now);
   const Duration interval = std::min(connection_.get_path().get_status().retransmission_timeout, kMaxNoticeInterval);
-  send_time_ = notices.empty() ? kNever : now + interval;
+  send_time_ = notices.empty() ? kNever : now + interval + (connection_.get_tolerance() / 4);
 }
 
 void LossNoticeSender::send_backlog(std::span<const LossNotice> notices, Timestamp now) {
@@ -101,7 +101,7 @@ bool CursorSender::set_cursor(const CursorUpdate& update, Timestamp now) {
 
 void CursorSender::send_cursor(Timestamp now) {
   const PathSender& path = connection_.get_path();
-  send_time_ = now + path.get_status().retransmission_timeout;
+  send_time_ = now + path.get_status().retransmission_timeout + (connection_.get_tolerance() / 4);
   if (!connection_.get_replication_window().is_open(now)) return;
   if (!is_sent_ && path.is_lossy() && payload_.size() <= kMaxDuplicatedCursorSize)
     send_time_ = now + kMessageDuplicateDelay;

@@ -108,8 +108,10 @@ TEST_F(TlsAdmissionTest, AdmitsStaleDialOnlyAfterDelay) {
   limits.stale_dial_delay = 50ms;
   start_acceptor();
   const Timestamp start_time = get_monotonic_time();
-  std::ignore = connect_tls(acceptor->get_address(), issue_test_token(), kTestTimeout);
+  const FileDescriptor socket = open_socket();
+  TlsHandshake handshake(socket.get(), issue_test_token(), {.purpose = DialPurpose::resume});
 
+  EXPECT_EQ(run_handshake(handshake, socket), HandshakeStatus::complete);
   EXPECT_GE(get_monotonic_time() - start_time, limits.stale_dial_delay);
 }
 

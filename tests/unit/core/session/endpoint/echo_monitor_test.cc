@@ -44,9 +44,10 @@ TEST_F(EchoMonitorTest, BlamesNoGatewayForOwnOutage) {
 }
 
 TEST_F(EchoMonitorTest, GivesAGatewayASecondToFollowTheOthersAfterAStallOfTheFleet) {
-  monitor_.set_outage_grace(true);
   monitor_.record_heartbeat(0s, now_);
   run_for(3s, false);
+  monitor_.set_tolerance(3480ms);
+  EXPECT_FALSE(monitor_.is_overdue());
   run_for(950ms);
   EXPECT_FALSE(monitor_.has_failed());
   run_for(100ms);
