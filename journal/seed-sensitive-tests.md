@@ -62,3 +62,15 @@ With whole-frame scheduling it broke `picture_age`, with 2.18 s against the usua
 takes 1.7 s to accept that. One session of 179, with an estimate of 0.46 Mbps, then stayed late for another 0.45 s behind 170 ms of its
 own frames. Its encoder was at its lowest rate, so no target drained that queue, and frames that are late but decodable asked for no
 recovery. A frozen picture behind a standing queue now gets a recovery frame, which replaces the queue: 1.73 s.
+
+## Record format 4
+
+A checkpoint is three bytes longer, and nothing else changes in a simulation. Seeds 2000005105795 and 2000097016913 then passed.
+
+| Fault seed | Fails at 779f3ced | Fails with format 4 |
+| --- | --- | --- |
+| 4004687, `fair_share` | 50 of 64 | 51 of 64 |
+| 41001343, `fair_share` | 6 of 16 | 6 of 16 |
+| 6210409, `gateway_rate` | 15 of 16 | 16 of 16 |
+| 2000092000138, `no_starvation` | No such clause; 8 of 16 at 413a192c | 8 of 16 |
+| 950000000000010, `fair_share` | It has no accounts; 5 of 24 with accounts and format 3 | 3 of 24 |

@@ -18,10 +18,14 @@ using Minute = std::chrono::sys_time<std::chrono::minutes>;
 ///   final        the last that its gateway wrote, before it closed the connection or crashed
 VUORA_ENUM(RecordOrigin, live, interrupted, handover, final);
 
+/// When a `live` copy was made. The traffic after a `within_minute` copy may belong to the same minute.
+VUORA_ENUM(CopyTiming, unknown, within_minute, minute_end);
+
 struct GatewayCopy {
   GatewayRecord record;
   RecordOrigin origin = RecordOrigin::live;
   Traffic intent;  // A send call that had started, and whose result is not in `record`.
+  AddedField<4, CopyTiming> timing;
 
   bool operator==(const GatewayCopy&) const = default;
 };
@@ -66,6 +70,9 @@ void merge_entry(LedgerEntry& target, const LedgerEntry& source);
 
 /// Returns one merged entry for each connection, in key order.
 [[nodiscard]] std::vector<LedgerEntry> merge_by_connection(const std::vector<LedgerEntry>& entries);
+
+/// Records that `entry`, which has a gateway record, was the last of its minute.
+inline void mark_minute_end(LedgerEntry& entry) { entry.gateway.value().timing = {CopyTiming::minute_end}; }
 
 /// Records that the gateway of a `live` entry has stopped.
 void mark_interrupted(LedgerEntry& entry);

@@ -11,6 +11,8 @@ namespace {
 /// Bounds a counter that an endpoint supplied. One connection at 25 Mbps needs over two years to send this many bytes.
 constexpr std::int64_t kMaxCounter = std::int64_t{1} << 48;
 constexpr Traffic kMaxTraffic{kMaxCounter, {kMaxCounter}};
+/// Format 3 counted the seconds of Bottleneck::desktop_link in the bits of GatewayRecord::version from this one on.
+constexpr int kFormat3DesktopLinkShift = 40;
 
 template <typename Operation>
 LedgerTotals combine_counters(const LedgerTotals& left, const LedgerTotals& right, Operation operation) {
@@ -109,14 +111,20 @@ void derive_states(const GatewayCopy& gateway, const ClientRecord& client, Ledge
   totals.incomplete_record_count = !is_open && totals.sent != sent_limit ? 1 : 0;
 }
 
+AudioTotals derive_audio(const AudioCounters& audio) {
+  return {clamp_counter(audio.received_count), clamp_counter(audio.repaired_count), clamp_counter(audio.lost_count)};
+}
+
 void derive_quality(const GatewayRecord& gateway, const ClientRecord& client, LedgerTotals& totals) {
   totals.shown_frame_count = clamp_counter(client.shown_frame_count);
   std::ranges::transform(client.lost_frame_counts.values, totals.lost_frame_counts.values.begin(), clamp_counter);
   totals.smooth_seconds = std::min(client.smooth_seconds, client.observed_seconds);
   totals.unsmooth_seconds = client.observed_seconds - totals.smooth_seconds;
   std::ranges::copy(gateway.bottleneck_seconds.values, totals.bottleneck_seconds.values.begin());
-  totals.desktop_link_seconds = clamp_counter(gateway.version / kDesktopLinkVersionStep);
+  totals.bottleneck_seconds[Bottleneck::desktop_link] += clamp_counter(gateway.version >> kFormat3DesktopLinkShift);
   totals.move_counts[gateway.activation_cause] = gateway.identity.epoch != 0 ? 1 : 0;
+  totals.downstream_audio = derive_audio(client.downstream_audio.value);
+  totals.upstream_audio = derive_audio(client.upstream_audio.value);
 }
 
 }  // namespace
@@ -140,15 +148,10 @@ LedgerTotals LedgerTotals::operator-(const LedgerTotals& other) const {
   return combine_counters(*this, other, std::minus{});
 }
 
-std::string_view get_bottleneck_name(std::optional<Bottleneck> bottleneck) {
-  return bottleneck ? get_enum_name(*bottleneck) : "desktop_link";
-}
-
-std::optional<Bottleneck> LedgerTotals::get_main_bottleneck() const {
+Bottleneck LedgerTotals::get_main_bottleneck() const {
   const auto& seconds = bottleneck_seconds.values;
   // Skips Bottleneck::none, so that a short limitation is not hidden by the rest of its minute.
   const auto* longest = std::max_element(seconds.begin() + 1, seconds.end());
-  if (desktop_link_seconds > *longest) return std::nullopt;
   return *longest > 0 ? static_cast<Bottleneck>(longest - seconds.begin()) : Bottleneck::none;
 }
 

@@ -8,12 +8,14 @@ namespace vuora {
 /// client's record covers, and the video and messages of a record before format 3.
 VUORA_ENUM(TrafficKind, video, repair, probe, message, channel, unclassified);
 
-/// A gateway adds this to GatewayRecord::version for each second in which the stream from the desktop stalls. Release
-/// 0.2.0 refuses a record with another counter, but only compares versions.
-inline constexpr std::uint64_t kDesktopLinkVersionStep = std::uint64_t{1} << 40;
+/// Audio packets of one direction. See AudioCounters.
+struct AudioTotals {
+  std::int64_t received_count = 0;
+  std::int64_t repaired_count = 0;
+  std::int64_t lost_count = 0;
 
-/// An unset `bottleneck` is the stream from the desktop.
-[[nodiscard]] std::string_view get_bottleneck_name(std::optional<Bottleneck> bottleneck);
+  bool operator==(const AudioTotals&) const = default;
+};
 
 /// The states of promise 4 and the quality counters, for one connection or a sum of several. No counter is negative,
 /// and `sent = delivered + recovered + dropped + in_flight`. Every member consists of std::int64_t counters.
@@ -32,8 +34,9 @@ struct LedgerTotals {
   std::int64_t smooth_seconds = 0;
   std::int64_t unsmooth_seconds = 0;
   EnumArray<Bottleneck, std::int64_t> bottleneck_seconds;
-  std::int64_t desktop_link_seconds = 0;
   EnumArray<MoveCause, std::int64_t> move_counts;  // Activations, by cause.
+  AudioTotals downstream_audio;
+  AudioTotals upstream_audio;
 
   std::int64_t open_record_count = 0;
   std::int64_t incomplete_record_count = 0;  // Ended records that may lack their tail.
@@ -45,8 +48,8 @@ struct LedgerTotals {
   LedgerTotals& operator+=(const LedgerTotals& other);
   LedgerTotals operator-(const LedgerTotals& other) const;
 
-  /// Returns the bottleneck that lasted the most seconds, for get_bottleneck_name.
-  [[nodiscard]] std::optional<Bottleneck> get_main_bottleneck() const;
+  /// Returns the bottleneck that lasted the most seconds.
+  [[nodiscard]] Bottleneck get_main_bottleneck() const;
 };
 
 /// Adds counters that are not negative.

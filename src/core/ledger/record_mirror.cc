@@ -39,7 +39,8 @@ void RecordMirror::apply_update(const MirrorUpdate& update, Timestamp now) {
   for (const LedgerEntry& entry : update.entries) {
     const auto [position, is_new] = source.connections.try_emplace(entry.get_key());
     MirroredConnection& connection = position->second;
-    if (!is_new && connection.entry.time != entry.time) connection.previous_minute_entry = connection.entry;
+    if (!is_new && connection.entry.time != entry.time)
+      mark_minute_end(connection.previous_minute_entry.emplace(connection.entry));
     connection.entry = entry;
     connection.update_time = now;
   }

@@ -135,7 +135,8 @@ void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
   retire_closed_slots(now.monotonic);
   distribute_client_records();
   if (floor_to_minute(now.wall) != table_.get_minute()) {
-    const std::vector<LedgerEntry> entries = read_unretired_entries();
+    std::vector<LedgerEntry> entries = read_unretired_entries();
+    std::ranges::for_each(entries, mark_minute_end);
     if (!backlog_.append_batch(BatchKind::minute, entries, now.monotonic)) copy_entries_(entries);
     start_minute(floor_to_minute(now.wall));
     const std::scoped_lock sink_lock(sink_mutex_);
@@ -224,6 +225,7 @@ void SlotCollector::queue_fresh_entries(Timestamp now) {
 
 LedgerEntry SlotCollector::read_live_entry(std::size_t index) const {
   LedgerEntry entry = table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::live).value();
+  entry.gateway.value().timing = {CopyTiming::within_minute};
   GatewayRecord& record = entry.gateway.value().record;
   const VersionOffset& offset = version_offsets_[index];
   if (record.transport.sent.wire_bytes == offset.sent_size) record.version += offset.amount;

@@ -3,6 +3,9 @@
 // The two records of a connection. Each has one writer and cumulative counters, so copies merge by highest version.
 // Both are trivially copyable. Their encoding is part of the wire and disk formats.
 
+#include <optional>
+
+#include "core/protocol/audio_counters.h"
 #include "core/protocol/types.h"
 
 namespace vuora {
@@ -39,7 +42,7 @@ struct ConnectionIdentity {
 };
 
 /// The version of the records' encoding. Logs and archives store it with each record.
-inline constexpr std::uint8_t kRecordFormatVersion = 3;
+inline constexpr std::uint8_t kRecordFormatVersion = 4;
 
 /// Determines which fields and counters the records of a release have.
 struct RecordLayout {
@@ -57,6 +60,12 @@ inline constexpr RecordLayout kFormat2Layout{.format_version = 2,
                                              .discard_cause_count = 9,
                                              .bottleneck_count = 5,
                                              .loss_reason_count = 18};
+
+inline constexpr RecordLayout kFormat3Layout{.format_version = 3,
+                                             .drop_cause_count = 3,
+                                             .discard_cause_count = 9,
+                                             .bottleneck_count = 9,
+                                             .loss_reason_count = 20};
 
 /// A field that encodings before format version `Version` lack.
 template <int Version, typename Value>
@@ -106,6 +115,8 @@ struct GatewayRecord {
   TransportCounters transport;
   EnumArray<Bottleneck, std::uint32_t> bottleneck_seconds;
   AddedField<3, Traffic> upstream_channels;  // Channel data forwarded to the desktop. It is not part of `sent`.
+  AddedField<4, std::optional<CloseReason>> close_reason;
+  AddedField<4, bool> is_observer;  // Its epochs are not the session's start and moves.
 
   bool operator==(const GatewayRecord&) const = default;
 };
@@ -119,6 +130,8 @@ struct ClientRecord {
   EnumArray<LossReason, std::uint64_t> lost_frame_counts;
   std::uint32_t observed_seconds = 0;
   std::uint32_t smooth_seconds = 0;
+  AddedField<4, AudioCounters> downstream_audio;
+  AddedField<4, AudioCounters> upstream_audio;
 
   bool operator==(const ClientRecord&) const = default;
 };

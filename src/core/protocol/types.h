@@ -52,7 +52,8 @@ VUORA_ENUM(Availability, available, congested, full, draining, degraded);
 
 /// What limits a session's picture. `uplink_share` is a share of the configured uplink. `gateway_uplink` is an uplink
 /// that loses traffic or carries less than configured. `cross_traffic` is another program's queue on the access link.
+/// `desktop_link` is a stall of the stream from the desktop.
 VUORA_ENUM(Bottleneck, none, encoder, uplink_share, access_link, client, gateway_uplink, gateway_cpu, cross_traffic,
-           token_limit);
+           token_limit, desktop_link);
 
 }  // namespace vuora

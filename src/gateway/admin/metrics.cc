@@ -151,7 +151,6 @@ void add_frame_metrics(MetricList& metrics, const GatewayCounters& counters, con
                     ledger.unsmooth_seconds);
   metrics.add_values("bottleneck_seconds_total", "Session-seconds by what limited the picture.", "bottleneck",
                      ledger.bottleneck_seconds);
-  metrics.add_series({{"bottleneck", std::string(get_bottleneck_name(std::nullopt))}}, ledger.desktop_link_seconds);
 }
 
 void add_traffic_metrics(MetricList& metrics, const LedgerTotals& ledger) {

@@ -37,6 +37,8 @@ std::string_view explain_bottleneck(Bottleneck bottleneck) {
              "the router.";
     case Bottleneck::token_limit:
       return "The max_mbps of the token or of the account limits the picture: raise that limit.";
+    case Bottleneck::desktop_link:
+      return "The stream from the desktop stalls: check the network to the gateway, and that the desktop is running.";
   }
   return "The desktop sent no frame in the last second.";
 }
@@ -46,10 +48,7 @@ std::string_view explain_session(const Json& report) {
   if (!report.at("client_attached")) return "No client is attached.";
   if (report.value("client_silent", false))
     return "The client sends no reports: its link is down, or its device is suspended.";
-  const std::optional<Bottleneck> bottleneck = parse_enum<Bottleneck>(report.value("bottleneck", ""));
-  return bottleneck
-             ? explain_bottleneck(*bottleneck)
-             : "The stream from the desktop stalls: check the network to the gateway, and that the desktop is running.";
+  return explain_bottleneck(parse_enum<Bottleneck>(report.value("bottleneck", "")).value_or(Bottleneck::none));
 }
 
 Json describe_session_status(const SessionStatus& session) {
@@ -60,7 +59,7 @@ Json describe_session_status(const SessionStatus& session) {
           {"role", session.epoch != 0 ? "primary" : "standby"},
           {"epoch", session.epoch},
           {"weight", session.weight},
-          {"bottleneck", get_bottleneck_name(session.bottleneck)},
+          {"bottleneck", get_enum_name(session.bottleneck)},
           {"offered_mbps", session.offered_rate.to_mbps()},
           {"target_mbps", session.rate_target.to_mbps()},
           {"share_mbps", session.fair_share.to_mbps()},
@@ -75,14 +74,12 @@ Json describe_minute(const MinuteTotals& minute) {
   const std::int64_t lost_frame_count = sum_causes(totals.lost_frame_counts);
   const LossReason main_reason = std::ranges::max(kEnumValues<LossReason>, {},
                                                   [&](LossReason reason) { return totals.lost_frame_counts[reason]; });
-  Json row{{"time", format_wall_time(minute.minute)},
-           {"bottleneck", get_bottleneck_name(totals.get_main_bottleneck())}};
+  Json row{{"time", format_wall_time(minute.minute)}, {"bottleneck", get_enum_name(totals.get_main_bottleneck())}};
   for (const Bottleneck bottleneck : kEnumValues<Bottleneck>) {
     if (bottleneck == Bottleneck::none) continue;
     row[std::string(get_enum_name(bottleneck)) + "_s"] = totals.bottleneck_seconds[bottleneck];
   }
-  row.update({{"desktop_link_s", totals.desktop_link_seconds},
-              {"smooth_s", totals.smooth_seconds},
+  row.update({{"smooth_s", totals.smooth_seconds},
               {"unsmooth_s", totals.unsmooth_seconds},
               {"shown_frames", totals.shown_frame_count},
               {"lost_frames", lost_frame_count},

@@ -31,20 +31,23 @@ class RowBuilder {
     add_cell({"lost_frames"}, sum_causes(totals.lost_frame_counts));
     add_cell({"smooth_seconds"}, totals.smooth_seconds);
     add_cell({"observed_seconds"}, add_saturating(totals.smooth_seconds, totals.unsmooth_seconds));
-    add_cell({"bottleneck"}, get_bottleneck_name(totals.get_main_bottleneck()));
+    add_cell({"bottleneck"}, get_enum_name(totals.get_main_bottleneck()));
     add_causes("moves", totals.move_counts, "by_cause", std::optional(MoveCause::count));
     add_causes("dropped", totals.dropped);
     add_causes("discarded", totals.discarded);
     add_causes("lost_frames", totals.lost_frame_counts);
     if (!is_compact_) {
       add_causes("recovered", totals.recovered);
-      add_causes("bottleneck_seconds", totals.bottleneck_seconds);
+      add_causes("bottleneck_seconds", totals.bottleneck_seconds, {}, std::optional(Bottleneck::desktop_link));
     }
     add_causes("sent", totals.sent_by_kind, "by_kind");
     add_counter("upstream_channel", {}, totals.upstream_channels);
     add_cell({"frame_record"}, describe_records(totals, totals.incomplete_frame_record_count));
-    if (!is_compact_) add_cell({"bottleneck_seconds", get_bottleneck_name(std::nullopt)}, totals.desktop_link_seconds);
-    if (!is_compact_) add_counter("moves", get_enum_name(MoveCause::count), totals.move_counts[MoveCause::count]);
+    if (is_compact_) return cells_;
+    add_counter("bottleneck_seconds", "desktop_link", totals.bottleneck_seconds[Bottleneck::desktop_link]);
+    add_counter("moves", "count", totals.move_counts[MoveCause::count]);
+    add_audio_cells("downstream_audio", totals.downstream_audio);
+    add_audio_cells("upstream_audio", totals.upstream_audio);
     return cells_;
   }
 
@@ -71,6 +74,12 @@ class RowBuilder {
     if (group_by_.contains(GroupColumn::minute)) add_cell({"minute"}, format_wall_time(key.minute));
     if (group_by_.contains(GroupColumn::epoch)) add_cell({"epoch"}, key.epoch);
     if (group_by_.contains(GroupColumn::gateway)) add_cell({"gateway"}, key.gateway_id);
+  }
+
+  void add_audio_cells(std::string_view name, const AudioTotals& audio) {
+    add_cell({name, "received"}, audio.received_count);
+    add_cell({name, "repaired"}, audio.repaired_count);
+    add_cell({name, "lost"}, audio.lost_count);
   }
 
   void add_counter(std::string_view name, std::string_view cause, std::int64_t count) {

@@ -1,6 +1,5 @@
 #include "core/session/gateway/client_connection.h"
 
-#include "core/ledger/ledger_totals.h"
 #include "core/scheduler/path_sample.h"
 
 namespace vuora {
@@ -59,8 +58,9 @@ void ClientConnection::handle_desktop_heartbeat(const DesktopHeartbeat& heartbea
   desktop_heartbeat_time_ = now + heartbeat.max_echo_delay.to_duration();
 }
 
-void ClientConnection::close_record() {
+void ClientConnection::close_record(CloseReason reason) {
   record_.is_closed = true;
+  record_.close_reason = {reason};
   publish_record();
   if (replication_window_.is_receipt_pending()) slot_->request_upload();
 }
@@ -106,15 +106,6 @@ bool ClientConnection::send_message(const GatewayDatagramMessage& message) {
 void ClientConnection::record_discard(DiscardCause cause, Traffic traffic) {
   record_.transport.discarded[cause] += traffic;
   publish_record();
-}
-
-void ClientConnection::record_bottleneck(std::optional<Bottleneck> bottleneck) {
-  if (bottleneck) {
-    ++record_.bottleneck_seconds[*bottleneck];
-  } else {
-    record_.version += kDesktopLinkVersionStep;
-    checkpoint_version_ += kDesktopLinkVersionStep;  // A second of any bottleneck waits for the next checkpoint.
-  }
 }
 
 void ClientConnection::commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time) {

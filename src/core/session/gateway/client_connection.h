@@ -19,7 +19,7 @@ class ClientConnection final : private PathSender::Observer {
   void set_desktop_attached(bool is_attached, Timestamp now);
   void handle_desktop_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   /// Closes the gateway's record. No datagram is sent afterwards.
-  void close_record();
+  void close_record(CloseReason reason);
 
   void handle_status(const ClientStatus& status, Timestamp arrival_time, Timestamp now);
   void handle_client_record(const ClientRecord& record);
@@ -34,8 +34,8 @@ class ClientConnection final : private PathSender::Observer {
     record_.upstream_channels.value += traffic;
     publish_record();
   }
-  /// Counts one second. An unset `bottleneck` is the stream from the desktop.
-  void record_bottleneck(std::optional<Bottleneck> bottleneck);
+  /// Counts one second.
+  void record_bottleneck(Bottleneck bottleneck) { ++record_.bottleneck_seconds[bottleneck]; }
 
   /// Brackets the send call of a burst that the path wrote.
   void write_intent(Traffic traffic) { slot_->write_intent(traffic); }

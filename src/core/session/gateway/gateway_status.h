@@ -17,8 +17,8 @@ struct SessionStatus {
   bool is_client_attached = false;
   std::optional<SocketAddress> client_address;  // Of its TCP connection.
   bool has_standby = false;
-  /// In the last whole second. Unset if it was the stream from the desktop, for which the ledger has no counter.
-  std::optional<Bottleneck> bottleneck = Bottleneck::none;
+  /// In the last whole second.
+  Bottleneck bottleneck = Bottleneck::none;
   bool is_client_silent = false;
   WireRate fair_share;
   WireRate offered_rate;

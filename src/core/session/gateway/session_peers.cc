@@ -205,7 +205,7 @@ void SessionPeers::detach_desktop(CloseReason reason, Timestamp now) {
 
 void SessionPeers::detach_client(CloseReason reason, Role closing_role, Timestamp now) {
   observer_.handle_client_detaching(reason, closing_role, now);
-  connection_->close_record();
+  connection_->close_record(reason);
   const GatewayRecord& record = connection_->get_gateway_record();
   client_->stream.send_checkpoint(record);
   client_->stream.send_common_message(Close{.reason = reason, .sent = record.transport.sent});

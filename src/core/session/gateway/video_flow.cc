@@ -521,14 +521,14 @@ void VideoFlow::update_bottleneck(bool has_stalled_ingest, Timestamp now) {
   signals.has_cross_traffic = path.has_standing_queue;
   bottleneck_ = find_bottleneck(signals, context_.core.get_uplink_status(now));
   if (signals.is_client_silent) {
-    silent_seconds_.push_back(*bottleneck_);
+    silent_seconds_.push_back(bottleneck_);
     last_silent_time_ = now;
   } else {
     const bool was_paused = connection_.get_echoes().get_pause_end_time() >= last_silent_time_;
     for (const Bottleneck bottleneck : std::exchange(silent_seconds_, {})) {
       connection_.record_bottleneck(was_paused ? Bottleneck::client : bottleneck);
     }
-    if (has_stalled_ingest && bottleneck_ != Bottleneck::gateway_cpu) bottleneck_.reset();
+    if (has_stalled_ingest && bottleneck_ != Bottleneck::gateway_cpu) bottleneck_ = Bottleneck::desktop_link;
     connection_.record_bottleneck(bottleneck_);
   }
   if (now >= resume_deadline_) {

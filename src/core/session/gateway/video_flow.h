@@ -137,7 +137,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   FlowBatching batching_;
   PathLossMeter loss_meter_;
   BottleneckSignals bottleneck_signals_;  // Since the last update_bottleneck.
-  std::optional<Bottleneck> bottleneck_ = Bottleneck::none;
+  Bottleneck bottleneck_ = Bottleneck::none;
   std::vector<LossNotice> unreported_losses_;  // Collected in the path's callbacks, which must not change the path.
   std::vector<LossNotice> desktop_notices_;
   LossNoticeSender notices_;

@@ -132,5 +132,22 @@ TEST(LedgerTotalsTest, CountsUnknownApartFromSentExceptInAnEndpointsCopy) {
   EXPECT_EQ(derive_totals(make_entry(record, RecordOrigin::handover)).dropped[DropCause::unknown], make_traffic(10));
 }
 
+TEST(LedgerTotalsTest, ReadsTheDesktopLinkSecondsOfFormat3FromTheVersion) {
+  GatewayRecord record = make_closed_record(10);
+  record.version += std::uint64_t{7} << 40;
+  const LedgerTotals totals = derive_totals(make_entry(record, RecordOrigin::final));
+  EXPECT_EQ(totals.bottleneck_seconds[Bottleneck::desktop_link], 7);
+  EXPECT_EQ(totals.get_main_bottleneck(), Bottleneck::desktop_link);
+}
+
+TEST(LedgerTotalsTest, CountsAudioByDirection) {
+  ClientRecord record = make_client_record(1, 1);
+  record.downstream_audio = {{.received_count = 50, .repaired_count = 2, .lost_count = 1}};
+  record.upstream_audio = {{.received_count = 40}};
+  const LedgerTotals totals = derive_totals({.client = record});
+  EXPECT_EQ(totals.downstream_audio, (AudioTotals{50, 2, 1}));
+  EXPECT_EQ(totals.upstream_audio, (AudioTotals{40, 0, 0}));
+}
+
 }  // namespace
 }  // namespace vuora

@@ -37,7 +37,7 @@ TEST_P(LedgerFixtureTest, GatewayCompletesTheArchiveFromTheLog) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FormatVersions, LedgerFixtureTest, testing::Values(1, 2));
-static_assert(kRecordFormatVersion == 3, "record the new format in tests/fixtures with record_fixture.py");
+static_assert(kRecordFormatVersion == 4, "record the new format in tests/fixtures with record_fixture.py");
 
 TEST(StoredFormatTest, ListsOfArchivesAndRunsOpenWhole) {
   const std::filesystem::path directory = "tests/fixtures/fleet-0.3.0/gateway-0";

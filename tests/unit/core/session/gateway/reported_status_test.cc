@@ -54,7 +54,7 @@ TEST_F(ReportedStatusTest, SlowDecoderLimitsFrameRateAndCountsAsClient) {
 }
 
 TEST_F(ReportedStatusTest, StalledIngestIsNotAnIdleEncoder) {
-  EXPECT_EQ(run_fault(desktop_.is_link_down).bottleneck, std::nullopt);
+  EXPECT_EQ(run_fault(desktop_.is_link_down).bottleneck, Bottleneck::desktop_link);
   EXPECT_EQ(get_seconds(Bottleneck::none), 0);
   EXPECT_EQ(get_session_status().bottleneck, Bottleneck::encoder);
 }
@@ -64,12 +64,12 @@ TEST_F(ReportedStatusTest, LedgerCountsStalledIngestAsDesktopLink) {
   fleet_.run_for(2s);
   const GatewayRecord record = run_fault(desktop_.is_link_down).gateway_record;
   const LedgerTotals totals = derive_totals({.gateway = GatewayCopy{record}});
-  EXPECT_GE(totals.desktop_link_seconds, 5);
-  EXPECT_LE(totals.desktop_link_seconds, 6);
-  EXPECT_EQ(get_bottleneck_name(totals.get_main_bottleneck()), "desktop_link");
+  EXPECT_GE(totals.bottleneck_seconds[Bottleneck::desktop_link], 5);
+  EXPECT_LE(totals.bottleneck_seconds[Bottleneck::desktop_link], 6);
+  EXPECT_EQ(totals.get_main_bottleneck(), Bottleneck::desktop_link);
 
   const LedgerTotals later_totals = derive_totals({.gateway = GatewayCopy{get_session_status().gateway_record}});
-  EXPECT_GE(sum_causes(later_totals.bottleneck_seconds) + later_totals.desktop_link_seconds, 11);
+  EXPECT_GE(sum_causes(later_totals.bottleneck_seconds), 11);
 }
 
 TEST_F(ReportedStatusTest, StallFractionReturnsToZeroWithoutSessions) {
