@@ -3,13 +3,13 @@
 #include <iostream>
 
 #include "cli/common_options.h"
+#include "core/base/error.h"
 #include "gateway/admin/fleet_ledger.h"
 #include "gateway/archive/archive_list.h"
 #include "gateway/archive/ledger_table.h"
 #include "gateway/ledger_peer_list.h"
 #include "platform/io/clock.h"
 #include "platform/io/key_file.h"
-#include "platform/text/calendar_time.h"
 
 namespace vuora {
 namespace {
@@ -26,7 +26,7 @@ void define_source_options(CLI::App& command, LedgerSources& sources) {
   command.add_option_function<std::vector<std::string>>(
       "--data-directory",
       [&sources](const auto& paths) { sources.data_directories.assign(paths.begin(), paths.end()); },
-      "Gateways' data directories; with neither this nor --archive, both come from the configuration");
+      "Gateways' data directories; with neither this nor --archive, the configured fleet is queried");
 }
 
 void define_filter_options(CLI::App& command, LedgerFilter& filter) {
@@ -34,41 +34,56 @@ void define_filter_options(CLI::App& command, LedgerFilter& filter) {
   add_integer_option<SessionId>(command, "--session", filter.session_id, "Only this session");
   add_integer_option<GatewayId>(command, "--gateway", filter.gateway_id, "Only this gateway");
   command.add_option_function<std::string>(
-      "--from",
-      [&filter](const std::string& text) { filter.minutes.start = floor_to_minute(parse_wall_time(text, "--from")); },
+      "--from", [&filter](const std::string& text) { filter.minutes.start = parse_range_start(text, "--from"); },
       "Start time, rounded down to a minute, such as 2027-01-08 or 2027-01-08T09:30+02:00; UTC without an offset");
   command.add_option_function<std::string>(
-      "--to",
-      [&filter](const std::string& text) {
-        filter.minutes.end = std::chrono::ceil<std::chrono::minutes>(parse_wall_time(text, "--to"));
-      },
+      "--to", [&filter](const std::string& text) { filter.minutes.end = parse_range_end(text, "--to"); },
       "Exclusive end time, rounded up to a minute");
 }
 
-StoreReader create_fleet_reader(const GatewayConfig& config, const LedgerSources& sources) {
-  std::vector<FleetMember> peers = list_ledger_peers(config);
-  if (peers.empty()) return {};
-  // The key file is not needed if the archive covers every peer.
-  return create_peer_reader(sources, std::move(peers),
-                            [key_file = config.key_file](const FleetMember& peer, const LedgerRequest& request) {
-                              return call_peer(peer, read_key_file(key_file), request);
-                            });
+LedgerFleet describe_ledger_fleet(const GatewayConfig& config) {
+  LedgerFleet fleet{list_ledger_peers(config), config.core.gateway_id, config.data_directory};
+  fleet.gateways.push_back(config.get_local_member());
+  // The key file is not needed if the archive covers every gateway.
+  fleet.request_upload = [key_file = config.key_file](const FleetMember& gateway, const UploadRequest& request) {
+    return call_peer(gateway, read_key_file(key_file), request).upload.value();
+  };
+  return fleet;
 }
 
-void print_ledger(const LedgerOptions& options, const std::optional<GatewayConfig>& config) {
+LedgerGroups query_named_sources(const LedgerQuery& query) {
+  const LedgerSources& sources = query.sources;
+  if (!sources.archive.empty()) check_previous_archives(sources.archive, sources.get_sql_options());
+  validate_ledger_sources(sources);
+  if (sources.data_directories.empty() && query.filter.minutes != MinuteRange{}) check_archived_range(query);
+  return run_ledger_query(query);
+}
+
+void print_ledger(const LedgerOptions& options) {
   LedgerQuery query = options.query;
+  if (query.filter.minutes.start >= query.filter.minutes.end) throw InputError("--from must be earlier than --to");
+  if (options.shows_history) query.group_by.insert(GroupColumn::minute);
   std::vector<std::string> gaps;
   query.sources.report_gap = [&](const std::string& gap) { gaps.push_back(gap); };
-  if (config && !config->archive.empty()) query.sources.read_peers = create_fleet_reader(*config, query.sources);
   query.now = get_wall_time();
-  const LedgerGroups groups = run_ledger_query(query);
-  // The intact entries of a damaged log stay readable with --data-directory.
-  if (gaps.empty() || !config) print_ledger_groups(std::cout, options.format, query.group_by, groups);
-  if (gaps.empty()) return;
-  if (!config) throw std::runtime_error(describe_gaps(gaps));
-  throw std::runtime_error(describe_gaps(gaps) +
-                           "; if a gateway will not return, run `vuora gateway retire ID`, or pass --archive or "
-                           "--data-directory to read only those");
+  if (!query.sources.archive.empty() || !query.sources.data_directories.empty()) {
+    // What the named sources have stays readable, whatever they lack.
+    print_ledger_groups(std::cout, options.format, query.group_by, query_named_sources(query));
+    if (!gaps.empty()) throw std::runtime_error(describe_gaps(gaps));
+    return;
+  }
+  const GatewayConfig config = load_gateway_config({options.config_file});
+  query.sources.archive = config.archive;
+  if (config.archive.empty() && has_ledger_directory(config.data_directory))
+    query.sources.data_directories = {config.data_directory};
+  const LedgerGroups groups =
+      config.archive.empty() ? query_named_sources(query) : run_fleet_query(query, describe_ledger_fleet(config));
+  if (!gaps.empty()) {
+    throw std::runtime_error(describe_gaps(gaps) +
+                             "; if a gateway will not return, run `vuora gateway retire ID`, or pass --archive or "
+                             "--data-directory to read only those");
+  }
+  print_ledger_groups(std::cout, options.format, query.group_by, groups);
 }
 
 CommandAction define_options(CLI::App& command) {
@@ -88,21 +103,8 @@ CommandAction define_options(CLI::App& command) {
       ->default_str("account,session,epoch,gateway");
   command.add_flag("--history", options->shows_history, "Also group by minute");
   add_format_option(command, options->format);
-  return [options, &query] {
-    std::optional<GatewayConfig> config;
-    if (query.sources.archive.empty() && query.sources.data_directories.empty()) {
-      config = load_gateway_config({options->config_file});
-      query.sources.archive = config->archive;
-      if (has_ledger_directory(config->data_directory)) query.sources.data_directories = {config->data_directory};
-    }
-    if (options->shows_history) query.group_by.insert(GroupColumn::minute);
-    // Before the gateway's first start with a new archive, that may not exist yet.
-    if (!query.sources.archive.empty()) {
-      check_previous_archives(query.sources.archive, query.sources.get_sql_options(),
-                              config ? std::vector{config->data_directory} : std::vector<std::filesystem::path>{});
-    }
-    validate_ledger_query(query);
-    print_ledger(*options, config);
+  return [options] {
+    print_ledger(*options);
     return 0;
   };
 }

@@ -6,7 +6,6 @@
 
 #include "core/base/overloaded.h"
 #include "core/protocol/hex.h"
-#include "gateway/admin/fleet_ledger.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
@@ -64,7 +63,12 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
       policy_(config.key_file),
       fleet_(config.get_local_member()),
       ledger_(create_ledger_config(config, ledger_pusher_)),
-      status_service_(*this, fleet_, policy_, ledger_) {
+      ledger_routes_({.archive = config.archive,
+                      .data_directories = {config.data_directory},
+                      .is_cancelled = [this] { return is_stopping_.load(); }},
+                     config.get_local_member(), policy_, ledger_,
+                     [this] { return ledger_peers_ ? ledger_peers_->list_peers() : fleet_.sample_peers(); }),
+      status_service_(*this, fleet_, policy_, ledger_routes_) {
   if (config.etcd.endpoints.empty()) {
     set_members(config.gateways);
     fleet_.set_current(true);
@@ -119,10 +123,6 @@ void GatewayNode::poll_directory() {
   }
   fleet_.set_current(is_connected);
   ledger_peers_->set_directory_connected(is_connected);
-}
-
-std::vector<FleetMember> GatewayNode::list_ledger_peers() const {
-  return ledger_peers_ ? ledger_peers_->list_peers() : fleet_.sample_peers();
 }
 
 void GatewayNode::reload_config(const GatewayConfig& config) {
@@ -199,13 +199,10 @@ void GatewayNode::publish_members(LoadGossip& gossip) {
 }
 
 void GatewayNode::start_servers(const GatewayConfig& config) {
-  const LedgerSources sources{.archive = config.archive,
-                              .data_directories = {config.data_directory},
-                              .is_cancelled = [this] { return is_stopping_.load(); }};
   const Overloaded peer_handlers{
       [this](const PolicyCall& call) { return policy_service_->handle_call(call); },
-      [this, sources](const LedgerRequest& request) {
-        return answer_ledger_request(sources, ledger_.get_archive_identity(), request);
+      [this](const UploadRequest& request) {
+        return PeerReply{.upload = ledger_routes_.handle_upload_request(request)};
       },
       [this](const LedgerPush& push) {
         if (push.run) {
@@ -230,6 +227,7 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
 
   HttpRoutes routes = status_service_.create_monitoring_routes(is_loopback_address(config.admin.bind_address));
   routes.merge(status_service_.create_status_routes());
+  routes.merge(ledger_routes_.create_routes());
   const auto has_session = [this](SessionId session_id) {
     return std::ranges::any_of(take_snapshot().status.sessions, [&](const SessionStatus& session) {
       return session.session_id == session_id && (session.is_desktop_attached || session.is_client_attached);

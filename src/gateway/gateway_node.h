@@ -36,7 +36,6 @@ class GatewayNode final : public ManagedGateway {
   [[nodiscard]] GatewaySnapshot take_snapshot() override;
   void start_drain() override;
   [[nodiscard]] bool is_draining() const override { return is_draining_; }
-  [[nodiscard]] std::vector<FleetMember> list_ledger_peers() const override;
 
  private:
   void set_members(const std::vector<FleetMember>& members);
@@ -71,6 +70,7 @@ class GatewayNode final : public ManagedGateway {
   std::optional<PeriodicTask> member_save_task_;
   std::optional<UnregisteredPeerMonitor> peer_monitor_;
   DrainDestinations drain_destinations_{fleet_, policy_};
+  LedgerRoutes ledger_routes_;
   StatusService status_service_;
   std::optional<SessionControl> session_control_;
   std::optional<PeerServer> peer_server_;

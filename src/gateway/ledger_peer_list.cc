@@ -6,7 +6,6 @@
 
 #include "core/base/error.h"
 #include "core/base/parse_number.h"
-#include "gateway/archive/ledger_sources.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
 #include "platform/io/random.h"
@@ -227,9 +226,7 @@ std::vector<FleetMember> list_ledger_peers(const GatewayConfig& config) {
   files.add_members(index_members(config.gateways), {});
   if (entries)
     files.add_members(parse_listed_members(*entries, ""), parse_listed_members(*entries, kLedgerPeerKeyPrefix));
-  // Without its data directory, the local gateway is asked like any other.
-  return files.list_members(has_ledger_directory(config.data_directory) ? std::optional(config.core.gateway_id)
-                                                                        : std::nullopt);
+  return files.list_members(config.core.gateway_id);
 }
 
 }  // namespace vuora

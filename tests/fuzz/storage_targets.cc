@@ -1,6 +1,7 @@
 #include "core/ledger/archive.h"
 #include "core/ledger/connection_history.h"
 #include "core/ledger/log_storage.h"
+#include "core/ledger/minute_block.h"
 #include "core/ledger/slot_table.h"
 #include "core/session/endpoint/record_store.h"
 #include "gateway/admin/legacy_policy.h"
@@ -46,6 +47,21 @@ void fuzz_archive_record(ByteView input) {
     return;
   }
   static_cast<void>(history.compute_minute_totals());
+}
+
+void fuzz_archive_block(ByteView input) {
+  ByteVector content(input.begin(), input.end());
+  seal_block({}, {}, content);
+  static_cast<void>(decode_block({}, {}, content, MinuteRange{Minute{3min}, Minute{7min}}));
+  ConnectionHistory history;
+  for (const LedgerEntry& entry : decode_block({}, {}, content).value_or(std::vector<LedgerEntry>{}))
+    history.add_entry(entry);
+  if (history.get_entries().empty()) return;
+  static_cast<void>(history.add_start_entry());
+  for (const MinuteBlock& block : encode_blocks(history)) {
+    static_cast<void>(history.find_lost_minutes(block.last_minute));
+    if (!decode_block({}, block.get_start(), block.content)) std::abort();
+  }
 }
 
 /// The input is a series of records to save, and then a mask for the file that results.

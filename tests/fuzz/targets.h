@@ -21,6 +21,7 @@ void fuzz_client_hello(ByteView input);
 void fuzz_websocket(ByteView input);
 void fuzz_ledger_log(ByteView input);
 void fuzz_archive_record(ByteView input);
+void fuzz_archive_block(ByteView input);
 void fuzz_etcd_response(ByteView input);
 void fuzz_fleet_member(ByteView input);
 void fuzz_policy_holders(ByteView input);

@@ -19,7 +19,7 @@ import pytest
 
 from fleet import is_listening
 from isolated_network import IsolatedNetwork
-from lab import VUORA_BINARY, run_program, wait_until
+from lab import VUORA_BINARY, run_program, run_vuora, wait_until
 from live_session import LiveSession
 
 
@@ -43,18 +43,18 @@ def test_blocked_standard_error_stops_no_request_and_loses_no_audit_line(fleet):
     assert [line["session_id"] for line in lines if "event" in line] == list(range(101))
 
 
-def test_stop_cancels_a_peers_query_of_a_locked_archive(postgres, fleet):
+def test_stop_cancels_a_requested_upload_to_a_locked_archive(postgres, fleet):
     (gateway,) = fleet.start_gateways(1)
     peer = fleet.add_gateway(archive=postgres.urls[0])  # As during a change of `archive`.
     peer.write_config(fleet.gateways)
     peer.start_process()
-    peer.run_command("ledger")
+    assert "uploads to another archive" in run_vuora("ledger", "--config", peer.config_file, check=False).stderr
     with contextlib.closing(sqlite3.connect(fleet.directory / gateway.settings["archive"], timeout=30)) as blocker:
         blocker.execute("BEGIN EXCLUSIVE")
         with pytest.raises(subprocess.TimeoutExpired):
             subprocess.run([VUORA_BINARY, "ledger", "--config", peer.config_file], timeout=1, check=False)
         gateway.process.terminate()
-        assert gateway.process.wait(24) == 0
+        assert gateway.process.wait(15) == 0
 
 
 def test_gateway_survives_its_thread_limit(fleet):

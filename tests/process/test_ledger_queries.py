@@ -1,5 +1,6 @@
 """A ledger query is whole, or it fails and names what it lacks."""
 
+import shutil
 import signal
 import time
 
@@ -62,14 +63,109 @@ def test_orderly_stop_does_not_cover_a_later_run_without_the_shared_archive(post
     assert result.returncode == 3 and "the records of gateway 1 (" in result.stderr
 
 
-def test_gateway_on_postgres_includes_the_peers_on_sqlite(postgres, fleet, open_session):
-    gateways = fleet.start_gateways(2)
-    primary = stream_session(gateways, open_session)
-    wait_until(lambda: {row["record"] for row in primary.run_command("ledger")} == {"complete"})
+def test_gateway_on_postgres_names_the_peers_on_sqlite(postgres, fleet, open_session):
+    stream_session(fleet.start_gateways(2), open_session)
     added = fleet.add_gateway(archive=postgres.urls[0])
     added.write_config(fleet.gateways)
     added.start_process()
-    assert added.run_command("ledger") == primary.run_command("ledger")
+    result = run_vuora("ledger", "--config", added.config_file, check=False)
+    assert (result.returncode, result.stdout) == (3, "")
+    assert "gateway 0 (it uploads to another archive" in result.stderr
+
+
+def test_query_has_the_current_counts_of_a_running_session(postgres, fleet, open_session):
+    gateways = fleet.start_gateways(2, archive=postgres.urls[0])
+    session = open_session(gateways, 1)
+    for gateway in gateways:
+        session.wait_for_frames(10)
+        sent_bytes = gateway.run_command("status", "--session", 1)["sent_wire_bytes"]
+        session.wait_for_frames(10)
+        (row,) = gateway.run_command("ledger", "--group-by", "session")
+        assert row["record"] == "open" and row["sent_bytes"] > sent_bytes
+
+
+def test_ledger_route_pages_through_the_rows_of_the_command(fleet, open_session):
+    gateway, peer = gateways = fleet.start_gateways(2)
+    for session_id in (1, 2, 3):
+        session = open_session(gateways, tokens=gateway.call_api("POST", "/v1/tokens", session_id=session_id, account="a&b"))
+        session.wait_for_frames()
+        session.close()
+    peer.stop_process()
+    gateway.stop_process()
+    gateway.start_process()
+    rows, cursor = [], ""
+    while cursor is not None:
+        page = gateway.call_api("GET", f"/v1/ledger?account=a%26b&from=2020-01-01&limit=2&after={cursor}")
+        assert len(page["rows"]) == 2 or page["next_cursor"] is None
+        rows, cursor = rows + page["rows"], page["next_cursor"]
+    assert len(rows) >= 3 and rows == gateway.run_command("ledger")
+    by_minute = gateway.call_api("GET", "/v1/ledger?session_id=2&group_by=session,minute")["rows"]
+    assert by_minute == gateway.run_command("ledger", "--session", 2, "--group-by", "session", "--history")
+    for query in ("limit=0", "after=zz", "after=00", "group_by=color", "from=never", "from=2027-01-02&to=2027-01-01", "x=1"):
+        assert gateway.send_request("GET", f"/v1/ledger?{query}")[0] == 400, query
+
+    peer.start_process()
+    peer.run_command("ledger")
+    peer.stop_process(signal.SIGKILL)
+    status_code, text = gateway.send_request("GET", "/v1/ledger")
+    assert status_code == 503 and "the records of gateway 1 (" in text
+
+
+def test_broker_sees_a_start_a_move_and_an_end_in_one_order_on_any_gateway(postgres, fleet, open_session):
+    gateways = fleet.start_gateways(3, archive=postgres.urls[0])
+    events = []
+
+    def wait_for_event(gateway, event_type):
+        def poll_events():
+            cursor = events[-1]["cursor"] if events else ""
+            events.extend(gateway.call_api("GET", f"/v1/events?limit=1&after={cursor}")["events"])
+            return events and events[-1]["type"] == event_type and events[-1]
+
+        return wait_until(poll_events)
+
+    session = open_session(gateways, 5)
+    session.wait_for_frames()
+    primary = gateways[session.desktop.gateway_id]
+    first, second = (gateway for gateway in gateways if gateway is not primary)
+    start = wait_for_event(first, "start")
+    assert (start["session_id"], start["epoch"], start["cause"]) == (5, 1, "session_start")
+    primary.stop_process(signal.SIGKILL)
+    assert wait_for_event(second, "move")["epoch"] > 1
+    first.call_api("POST", "/v1/sessions/5/end")
+    assert wait_for_event(first, "end")["cause"] == "session_ended"
+    primary.start_process()
+    for gateway in gateways:
+        assert gateway.call_api("GET", "/v1/events") == {"next_cursor": events[-1]["cursor"], "events": events}
+
+    assert first.send_request("GET", "/v1/events?after=0101")[0] == 410
+    assert first.send_request("GET", "/v1/events?after=nonsense")[0] == 400
+    postgres.apply_action("stop")
+    assert first.send_request("GET", "/v1/events")[0] == 503
+
+
+def test_range_fails_if_its_boundary_is_within_the_minutes_of_a_lost_host(postgres, fleet, open_session):
+    """The host is lost while the archive is down, and the endpoints hand over to its replacement 20 minutes later."""
+    host = SteppedGateway(fleet, archive=postgres.urls[0])
+    gateway = host.gateway
+    wait_until(gateway.is_serving)
+    session = open_session([gateway], 1)
+    session.wait_for_frames()
+    gateway.run_command("ledger")
+    postgres.apply_action("stop")
+    session.wait_for_frames(10)
+    slot_path = (gateway.data_directory / "ledger/slots").readlink()
+    gateway.stop_process(signal.SIGKILL)
+    shutil.rmtree(gateway.data_directory / "ledger")
+    slot_path.unlink()
+    postgres.apply_action("start")
+    host.set_offset("+20m")
+    gateway.start_process()
+    wait_until(lambda: any(row["record"] == "may_lack_tail" for row in gateway.run_command("ledger")))
+    boundary = time.strftime("%FT%R", time.gmtime(time.time() + 600))
+    for option in ("--from", "--to"):
+        result = run_vuora("ledger", "--config", gateway.config_file, option, boundary, check=False)
+        assert (result.returncode, result.stdout) == (3, "")
+        assert "traffic of gateway 0 from" in result.stderr and "minutes were lost" in result.stderr
 
 
 def test_unsaved_entries_keep_their_minute(postgres, fleet, open_session):

@@ -51,6 +51,8 @@ def test_postgres_archive_restores_a_wiped_gateway(postgres, fleet, expected):
     run_program("psql", "--set=ON_ERROR_STOP=1", postgres.urls[0], input=dump)
     shutil.rmtree(fleet.directory / "gateway-0")
     (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
+    if "policy_log" in dump:
+        gateway.run_command("policy", "accept")  # The restored log also names gateway 1, which does not return.
     assert_policy(expected, gateway)
     assert_ledger(expected, "--archive", postgres.urls[0])
 

@@ -29,6 +29,10 @@ class ConnectionHistory {
   /// Keeps only the first and the last entry within `minutes`. The others merge into the last.
   void merge_inner_entries(MinuteRange minutes);
 
+  /// If the first entry is an ended connection's and covers more than a minute, adds an empty one at about the
+  /// connection's start, and returns true.
+  bool add_start_entry();
+
   /// The getters require at least one entry.
   [[nodiscard]] ConnectionKey get_key() const { return entries_.begin()->second.get_key(); }
   [[nodiscard]] const std::map<Minute, LedgerEntry>& get_entries() const { return entries_; }
@@ -43,6 +47,9 @@ class ConnectionHistory {
   /// Returns what each minute added, in time order. A datagram counts in the minute in which its state was settled.
   /// The sum equals the totals of get_latest_entry(now).
   [[nodiscard]] std::vector<MinuteTotals> compute_minute_totals(WallTime now = WallTime::max()) const;
+
+  /// Returns the minutes around `boundary` whose entries are lost, if traffic from before it may count after it.
+  [[nodiscard]] std::optional<MinuteRange> find_lost_minutes(Minute boundary) const;
 
  private:
   std::map<Minute, LedgerEntry> entries_;

@@ -30,7 +30,9 @@ bool is_invalid_peer_entry(const LedgerEntry& entry) {
 struct Ledger::Components {
   Components(const LedgerConfig& config, MutableByteView slot_region, LogStorage& storage,
              ArchiveConnector connect_archive, LedgerTime now)
-      : collector(slot_region, backlog, config, now),
+      : gateway_id(config.gateway_id),
+        connector(connect_archive),
+        collector(slot_region, backlog, config, now),
         history(storage, config.seed),
         writer(storage, history, backlog),
         bypass(config.gateway_id, backlog, history, connect_archive),
@@ -41,6 +43,8 @@ struct Ledger::Components {
     backlog.append_batch(BatchKind::handover, mirror.take_orphaned_entries(timeout, now), now);
   }
 
+  GatewayId gateway_id;
+  ArchiveConnector connector;
   EntryBacklog backlog;
   RecordMirror mirror;
   SlotCollector collector;
@@ -127,6 +131,21 @@ void Ledger::flush_task(LedgerTask task, LedgerTime now) {
     case LedgerTask::urgent:
       break;
   }
+}
+
+void Ledger::upload_all_entries(const std::optional<std::set<SessionId>>& session_ids, LedgerTime now) {
+  if (!components_->writer.has_recovered_log()) {
+    const std::string error = get_health(now.monotonic).disk.current_error;
+    throw StorageError(error.empty() ? "the log is still being read" : error);
+  }
+  // A record moves from its slot to the backlog and then to the log, so none is missed in this order.
+  std::vector<LedgerEntry> entries = read_slot_entries();
+  for (const EntryBatch& batch : components_->backlog.get_unlogged_batches())
+    entries.insert(entries.end(), batch.entries->begin(), batch.entries->end());
+  std::erase_if(entries,
+                [&](const LedgerEntry& entry) { return session_ids && !session_ids->contains(entry.get_key().first); });
+  components_->replicator.upload_log(now);
+  if (!entries.empty()) components_->connector()->write_batch(components_->gateway_id, entries, {});
 }
 
 Timestamp Ledger::run_tasks(LedgerTime now) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/ledger/archive.h"
 #include "core/ledger/ledger_config.h"
 #include "core/ledger/ledger_health.h"
@@ -45,6 +47,10 @@ class Ledger {
   Timestamp run_task(LedgerTask task, LedgerTime now);
   /// Runs `task` without waiting for its timers. An orderly stop flushes every task, in enumeration order.
   void flush_task(LedgerTask task, LedgerTime now);
+
+  /// Uploads all that the archive lacks, with the current counts of the open connections, or only of those that belong
+  /// to `session_ids`. Call it in place of LedgerTask::replicate. Throws ArchiveError or StorageError.
+  void upload_all_entries(const std::optional<std::set<SessionId>>& session_ids, LedgerTime now);
 
   /// The same for every task, for a driver with one thread.
   Timestamp run_tasks(LedgerTime now);

@@ -15,6 +15,7 @@ bool LogWriter::write_pending(LedgerTime now) {
       next_recovery_time_ = now.monotonic + kRecoveryRetryInterval;
       recovery_errors_.run_attempt([&] { recover_open_segments(now.wall); });
     }
+    has_recovered_log_ = unrecovered_segments_.empty();
     // In this order, a connection that the snapshot omits is in the history before compaction deletes its entries.
     if (SharedEntries snapshot = backlog_.take_open_snapshot()) pending_snapshot_ = std::move(snapshot);
     if (const std::vector<EntryBatch> batches = backlog_.get_unlogged_batches(); !batches.empty()) {

@@ -14,7 +14,8 @@ class LogWriter {
 
   /// Returns whether everything pending was written. The first call also recovers the predecessor's log.
   bool write_pending(LedgerTime now);
-  /// Thread-safe.
+  /// Whether all of the predecessor's entries are in the history. Thread-safe, as is the next.
+  [[nodiscard]] bool has_recovered_log() const { return has_recovered_log_; }
   void collect_health(LedgerHealth& health) const;
 
  private:
@@ -32,6 +33,7 @@ class LogWriter {
   std::optional<SegmentFile> open_segment_;
   std::vector<SegmentFile> obsolete_segments_;  // Deleted once a later snapshot is durable.
   std::vector<SegmentFile> unrecovered_segments_;
+  std::atomic<bool> has_recovered_log_ = false;
   Timestamp next_recovery_time_ = Timestamp::min();
 };
 

@@ -75,6 +75,17 @@ void Replicator::flush_uploads(LedgerTime now) {
   }
 }
 
+void Replicator::upload_log(LedgerTime now) {
+  const auto segments = history_.get_segments();
+  flush_uploads(now);
+  LedgerHealth health;
+  collect_health(health, now.monotonic);
+  if (!health.archive.current_error.empty()) throw ArchiveError(health.archive.current_error);
+  for (const auto& [id, segment] : segments) {
+    if (get_watermark(id).size < segment.size) throw StorageError(health.disk.current_error);
+  }
+}
+
 Replicator::RoundResult Replicator::run_round(LedgerTime now, bool includes_maintenance) {
   Round round{.time = now, .remaining_segment_count = kMaxSegmentsPerRound};
   const bool has_succeeded = archive_errors_.run_attempt([&] {

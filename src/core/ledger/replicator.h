@@ -21,6 +21,8 @@ class Replicator {
   Timestamp run_due_round(LedgerTime now);
   /// Uploads until the archive holds the whole log, or fails.
   void flush_uploads(LedgerTime now);
+  /// The same, but throws ArchiveError or StorageError unless the archive then has what the log had at the call.
+  void upload_log(LedgerTime now);
   /// Thread-safe.
   void collect_health(LedgerHealth& health, Timestamp now) const;
 

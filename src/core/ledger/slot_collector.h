@@ -66,7 +66,8 @@ class SlotCollector final : public LedgerSink {
   void copy_abandoned_entry(const LedgerEntry& entry);
   void free_saved_slots();
   void start_minute(Minute minute);
-  /// Queues a first entry of each new connection, without which the archive would call its account's total complete.
+  /// Queues a first entry of each new connection, without which the archive would call its account's total complete,
+  /// and another after its activation, which is a session's event.
   void announce_opened_slots(Timestamp now);
   void queue_fresh_entries(Timestamp now);
   /// Returns false if the session has exceeded its limit.
@@ -98,7 +99,7 @@ class SlotCollector final : public LedgerSink {
 
   mutable std::mutex collect_mutex_;
   std::deque<RetiredSlots> retired_slots_;
-  std::vector<bool> is_announced_;
+  std::vector<std::optional<Epoch>> announced_epochs_;
   std::vector<VersionOffset> version_offsets_;
   ProcessTotals totals_{0};
   Timestamp next_snapshot_time_;

@@ -13,8 +13,6 @@
 namespace vuora {
 namespace {
 
-/// A silent gateway occupies a thread for its 1 s timeout, so this many of them delay a broadcast by a second.
-constexpr std::size_t kMaxConcurrentCalls = 64;
 /// Covers 1,000 gateways in five batches.
 constexpr std::size_t kBatchGrowthFactor = 8;
 
@@ -22,7 +20,7 @@ GatewayId get_member_id(const FleetMember& member) { return member.addresses.gat
 
 }  // namespace
 
-std::size_t call_members(std::span<const FleetMember> members, const MemberCall& call) {
+std::size_t call_members(std::span<const FleetMember> members, const MemberCall& call, std::size_t max_thread_count) {
   std::atomic<std::size_t> next_index = 0;
   std::atomic<std::size_t> success_count = 0;
   const auto run_calls = [&] {
@@ -35,8 +33,8 @@ std::size_t call_members(std::span<const FleetMember> members, const MemberCall&
       }
     }
   };
-  ThreadGroup threads(kMaxConcurrentCalls);
-  for (std::size_t thread_count = 1; thread_count < std::min(members.size(), kMaxConcurrentCalls); ++thread_count) {
+  ThreadGroup threads(max_thread_count);
+  for (std::size_t thread_count = 1; thread_count < std::min(members.size(), max_thread_count); ++thread_count) {
     if (!threads.try_start_task(run_calls)) break;
   }
   run_calls();

@@ -15,7 +15,9 @@ namespace vuora {
 using MemberCall = std::function<void(const FleetMember&)>;
 
 /// Calls each of `members`, on temporary threads if the system has any. Returns the number of calls that succeeded.
-std::size_t call_members(std::span<const FleetMember> members, const MemberCall& call);
+/// A silent gateway occupies a thread for its 1 s timeout, so `max_thread_count` of them delay the others by a second.
+std::size_t call_members(std::span<const FleetMember> members, const MemberCall& call,
+                         std::size_t max_thread_count = 64);
 
 /// Calls `members` in random order, in batches of growing size, until a call succeeds. Returns whether one did.
 bool call_any_member(std::vector<FleetMember> members, const MemberCall& call);

@@ -1,228 +1,123 @@
 #include "gateway/admin/fleet_ledger.h"
 
-#include <fmt/core.h>
-
 #include <thread>
 
 #include "gateway/admin/fleet.h"
 #include "gateway/archive/archive_list.h"
-#include "gateway/archive/archive_reader.h"
-#include "gateway/archive/expired_key_mirror.h"
-#include "gateway/archive/gateway_run_list.h"
-#include "gateway/archive/log_store.h"
 #include "platform/io/clock.h"
-#include "platform/io/random.h"
 
 namespace vuora {
 namespace {
 
-/// A key's encoding takes up to 20 bytes.
-constexpr std::size_t kMaxRequestKeyCount = 500'000;
-/// A peer reads every minute of each requested connection, which may have lasted for weeks. The key count starts here,
-/// and doubles after each reply that took far less than the call's timeout.
-constexpr std::size_t kFirstMinutesKeyCount = 64;
-constexpr Duration kMaxQuickReplyDuration = 20s;
-constexpr Duration kMaxBusyPeerWait = 30s;
-constexpr Duration kMaxBusyPeerRetryDelay = 200ms;
+constexpr Duration kMaxUploadWait = 20s;
+/// The gateways that keep no connection open one for their upload, and the server has about 30 to spare by default.
+constexpr std::size_t kMaxConcurrentUploadCount = 24;
+/// A query may read a standby of the database.
+constexpr Duration kMaxReplicationWait = 1s;
+/// A running gateway records its progress within 30 s of each minute's end.
+constexpr Duration kMaxArchiveLag = 2min;
 
-std::vector<EncodedConnectionKey> encode_keys(std::span<const ConnectionKey> keys) {
-  std::vector<EncodedConnectionKey> encoded_keys;
-  encoded_keys.reserve(keys.size());
-  for (const auto& [session_id, connection_id] : keys) encoded_keys.push_back({session_id, connection_id});
-  return encoded_keys;
-}
-
-std::vector<ConnectionKey> decode_keys(const std::vector<EncodedConnectionKey>& encoded_keys) {
-  std::vector<ConnectionKey> keys;
-  keys.reserve(encoded_keys.size());
-  for (const auto& [session_id, connection_id] : encoded_keys) keys.emplace_back(session_id, connection_id);
-  return keys;
-}
-
-LedgerFilter decode_filter(const LedgerRequest& request) {
-  return {request.account,
-          request.session_id,
-          request.gateway_id,
-          {Minute{std::chrono::minutes{request.start_minute}}, Minute{std::chrono::minutes{request.end_minute}}},
-          request.needs_every_minute};
-}
-
-StoreReply read_gateway_store(const LedgerSources& sources, const std::string& known_archive_identity,
-                              const LedgerRequest& round, const StoreRequest& request) {
-  std::optional<ArchiveReader> archive;
-  if (round.archive_identity != known_archive_identity) {
-    archive.emplace(sources.archive, sources.get_sql_options());
-    if (archive->read_identity() == round.archive_identity) archive.reset();
-  }
-  WatermarkSizes archived_sizes;
-  if (!archive) {
-    for (const auto& [id_ns, size] : round.archived_segments) archived_sizes[SegmentId{Duration{id_ns}}] = size;
-    return read_log_store(sources, archived_sizes, request);
-  }
-  for (auto& [uploader_id, sizes] : archive->read_watermark_sizes()) archived_sizes.merge(sizes);
-  StoreReply reply = read_log_store(sources, archived_sizes, request);
-  reply.merge_reply(archive->read_store(request), request);
-  return reply;
-}
-
-class PeerReader {
- public:
-  PeerReader(const LedgerSources& sources, std::vector<FleetMember> peers, LedgerPeerCall call_ledger_peer)
-      : archive_(sources.archive),
-        options_(sources.get_sql_options()),
-        peers_(std::move(peers)),
-        call_ledger_peer_(std::move(call_ledger_peer)) {
-    for (const std::filesystem::path& directory : sources.data_directories) add_runs(read_gateway_runs(directory));
-  }
-
-  StoreReply operator()(const StoreRequest& request) {
-    if (request.round == StoreRound::keys && !peers_.empty()) {
-      ArchiveReader archive(archive_, options_);
-      archive_identity_ = archive.read_identity();
-      archived_sizes_ = archive.read_watermark_sizes();
-      pending_peers_ = peers_;
-    }
-    const std::vector<FleetMember> peers = std::exchange(pending_peers_, {});
-    std::vector<StoreReply> replies(peers.size());
-    std::vector<std::optional<std::string>> errors(peers.size());
-    std::atomic<std::size_t> entry_count = 0;
-    call_members(peers, [&](const FleetMember& peer) {
-      try {
-        replies[&peer - peers.data()] = read_peer(peer, request, entry_count);
-      } catch (const EntryLimitError&) {
-        entry_count += request.max_entry_count + 1;
-      } catch (const PeerReplyError& error) {
-        // The archive's record of this gateway's progress may be from an earlier process.
-        replies[&peer - peers.data()] = {.has_all_entries = true,
-                                         .gaps = {fmt::format("the records ({})", error.what())}};
-      } catch (const std::exception& error) {
-        errors[&peer - peers.data()] = error.what();
-      }
-    });
-    if (entry_count > request.max_entry_count) throw EntryLimitError(request.max_entry_count);
-
-    for (const StoreReply& reply : replies) add_runs(reply.runs);
-    StoreReply result{.has_all_entries = true};
-    std::optional<ArchiveReader> archive;
-    for (std::size_t index = 0; index < peers.size(); ++index) {
-      const GatewayId id = peers[index].addresses.gateway_id;
-      if (const std::optional<std::string>& error = errors[index]) {
-        if (!archive) archive.emplace(archive_, options_);
-        if (archive->covers_gateway(id, request.filter.minutes, run_numbers_[id], get_wall_time())) continue;
-        result.gaps.push_back(fmt::format("the records of gateway {} ({})", id, *error));
-        continue;
-      }
-      for (std::string& gap : replies[index].gaps) gap = fmt::format("{}, on gateway {}", gap, id);
-      if (!replies[index].has_all_entries) pending_peers_.push_back(peers[index]);
-      result.merge_reply(std::move(replies[index]), request);
-    }
-    return result;
-  }
-
- private:
-  void add_runs(const std::vector<GatewayRun>& runs) {
-    for (const auto& [id, run_number] : runs) run_numbers_[id] = std::max(run_numbers_[id], run_number);
-  }
-
-  [[nodiscard]] LedgerRequest encode_request(GatewayId peer_id, const StoreRequest& request) const {
-    const LedgerFilter& filter = request.filter;
-    LedgerRequest encoded{.account = filter.account,
-                          .session_id = filter.session_id,
-                          .gateway_id = filter.gateway_id,
-                          .start_minute = filter.minutes.start.time_since_epoch().count(),
-                          .end_minute = filter.minutes.end.time_since_epoch().count(),
-                          .needs_every_minute = filter.needs_every_minute,
-                          .round = request.round,
-                          .keys = encode_keys(request.keys),
-                          .archive_identity = archive_identity_,
-                          .archive_timeout = options_.timeout};
-    if (archived_sizes_.contains(peer_id)) {
-      for (const auto& [id, size] : archived_sizes_.at(peer_id)) {
-        encoded.archived_segments.push_back({id.time_since_epoch().count(), size});
-      }
-    }
-    return encoded;
-  }
-
-  [[nodiscard]] PeerReply call_when_idle(const FleetMember& peer, const LedgerRequest& request) const {
-    const Timestamp deadline = get_monotonic_time() + std::min(options_.timeout, kMaxBusyPeerWait);
-    while (true) {
-      try {
-        return call_ledger_peer_(peer, request);
-      } catch (const std::runtime_error& error) {
-        if (error.what() != kTooManyLedgerQueries || get_monotonic_time() >= deadline) throw;
-      }
-      std::this_thread::sleep_for(generate_random_delay(kMaxBusyPeerRetryDelay));
-    }
-  }
-
-  /// Halves the list of keys until each request and each reply fits one message.
-  StoreReply read_peer(const FleetMember& peer, StoreRequest request, std::atomic<std::size_t>& entry_count) const {
-    StoreReply result{.has_all_entries = true};
-    std::size_t max_key_count = request.round == StoreRound::minutes ? kFirstMinutesKeyCount : kMaxRequestKeyCount;
-    for (std::vector key_lists{request.keys}; !key_lists.empty() && entry_count <= request.max_entry_count;) {
-      request.keys = key_lists.back();
-      key_lists.pop_back();
-      if (request.keys.size() > max_key_count && push_key_halves(key_lists, request.keys)) continue;
-      const Timestamp start_time = get_monotonic_time();
-      PeerReply reply = call_when_idle(peer, encode_request(peer.addresses.gateway_id, request));
-      const bool is_quick = get_monotonic_time() - start_time < kMaxQuickReplyDuration;
-      if (is_quick) max_key_count = std::clamp((2 * request.keys.size()) + 1, max_key_count, kMaxRequestKeyCount);
-      LedgerRoundReply& round = reply.ledger_round.value();
-      if (round.exceeds_entry_limit) {
-        if (!push_key_halves(key_lists, request.keys))
-          throw PeerReplyError("one connection has too many minutes for a reply; shorten the time range");
-        continue;
-      }
-      entry_count += reply.ledger_entries.size();
-      result.merge_reply({decode_keys(round.keys), std::move(reply.ledger_entries), round.has_all_entries,
-                          decode_keys(round.expired_keys), std::move(round.gaps), std::move(round.runs),
-                          std::move(round.omitted_spans)},
-                         request);
-    }
-    return result;
-  }
-
-  std::string archive_;
-  SqlOptions options_;
-  std::vector<FleetMember> peers_;
-  LedgerPeerCall call_ledger_peer_;
-  std::map<GatewayId, std::uint64_t> run_numbers_;
-  // The first round of a query sets the rest.
-  std::vector<FleetMember> pending_peers_;
-  std::string archive_identity_;
-  std::map<GatewayId, WatermarkSizes> archived_sizes_;
+struct UploadResult {
+  std::optional<std::uint64_t> receipt;
+  bool has_answered = false;
+  std::string error = "this gateway's list of the fleet lacks it";
 };
+
+struct UploadResults {
+  std::map<GatewayId, UploadResult> by_gateway;
+  std::map<GatewayId, std::uint64_t> run_numbers;
+
+  void add_runs(const std::vector<GatewayRun>& runs) {
+    for (const auto& [id, run_number] : runs) run_numbers[id] = std::max(run_numbers[id], run_number);
+  }
+};
+
+ArchiveCoverage read_coverage(const LedgerQuery& query) {
+  return {query.sources.archive, query.sources.get_sql_options(), query.now};
+}
+
+UploadResults request_uploads(const LedgerQuery& query, const LedgerFleet& fleet) {
+  std::vector<FleetMember> gateways = fleet.gateways;
+  if (query.filter.minutes.end != Minute::max()) {
+    const ArchiveCoverage coverage = read_coverage(query);
+    std::erase_if(gateways, [&](const FleetMember& gateway) {
+      return coverage.has_uploads_before(gateway.addresses.gateway_id, query.filter.minutes.end);
+    });
+  }
+  const UploadRequest request{query.filter.session_id, std::min(query.sources.archive_timeout, kMaxUploadWait)};
+  UploadResults results;
+  results.add_runs(read_gateway_runs(fleet.data_directory));
+  std::mutex mutex;
+  const auto request_upload = [&](const FleetMember& gateway) {
+    UploadResult result;
+    UploadReply reply;
+    try {
+      reply = fleet.request_upload(gateway, request);
+      result = {reply.receipt, true, "it uploads to another archive, or this one is a standby that lags"};
+    } catch (const std::exception& error) {
+      result = {std::nullopt, dynamic_cast<const PeerReplyError*>(&error) != nullptr, error.what()};
+    }
+    const std::scoped_lock lock(mutex);
+    results.by_gateway[gateway.addresses.gateway_id] = std::move(result);
+    results.add_runs(reply.runs);
+  };
+  call_members(gateways, request_upload, kMaxConcurrentUploadCount);
+  return results;
+}
+
+/// Returns the gap of each gateway whose records the archive may lack.
+std::map<GatewayId, std::string> find_gaps(const LedgerQuery& query, UploadResults& results) {
+  const Timestamp deadline = get_monotonic_time() + kMaxReplicationWait;
+  while (true) {
+    const ArchiveCoverage coverage = read_coverage(query);
+    for (const auto& [id, progress] : coverage.get_progress()) results.by_gateway.try_emplace(id);
+    std::map<GatewayId, std::string> gaps;
+    bool lacks_receipt = false;
+    for (const auto& [id, result] : results.by_gateway) {
+      if (result.receipt && coverage.has_receipt(id, *result.receipt)) continue;
+      // The progress of a gateway that has answered may be an earlier process's.
+      if (!result.has_answered && coverage.covers_gateway(id, query.filter.minutes.end, results.run_numbers[id]))
+        continue;
+      gaps[id] = coverage.describe_gap(id, result.error);
+      lacks_receipt = lacks_receipt || result.receipt;
+    }
+    if (!lacks_receipt || get_monotonic_time() >= deadline) return gaps;
+    std::this_thread::sleep_for(kMaxReplicationWait / 5);
+  }
+}
 
 }  // namespace
 
-PeerReply answer_ledger_request(const LedgerSources& sources, const std::string& known_archive_identity,
-                                const LedgerRequest& request, std::size_t max_entry_count) {
-  const std::filesystem::path& data_directory = sources.data_directories.front();
-  // The caller has checked a shared archive, to which this gateway has added its previous ones.
-  if (request.archive_identity != known_archive_identity || known_archive_identity.empty())
-    check_previous_archives(sources.archive, sources.get_sql_options(), sources.data_directories);
-  const std::vector<ConnectionKey> keys = decode_keys(request.keys);
-  try {
-    StoreReply reply = read_gateway_store(sources, known_archive_identity, request,
-                                          {decode_filter(request), request.round, keys, max_entry_count});
-    std::vector<ConnectionKey> known_keys = keys;
-    for (const LedgerEntry& entry : reply.entries) {
-      if (keys.empty() && entry.is_handover()) known_keys.push_back(entry.get_key());
+LedgerGroups run_fleet_query(LedgerQuery query, const LedgerFleet& fleet) {
+  UploadResults results = request_uploads(query, fleet);
+  // A gateway names its previous archives before its upload.
+  check_previous_archives(query.sources.archive, query.sources.get_sql_options(), {&fleet.data_directory, 1});
+  std::set<std::string> gaps;
+  for (const auto& [id, gap] : find_gaps(query, results)) {
+    if (id == fleet.local_id && !results.by_gateway[id].has_answered && has_ledger_directory(fleet.data_directory)) {
+      query.sources.data_directories = {fleet.data_directory};
+    } else {
+      gaps.insert(gap);
     }
-    std::ranges::move(ExpiredKeyMirror(data_directory).find_keys(known_keys), std::back_inserter(reply.expired_keys));
-    return {.ledger_entries = std::move(reply.entries),
-            .ledger_round = LedgerRoundReply{false, encode_keys(reply.keys), reply.has_all_entries,
-                                             encode_keys(reply.expired_keys), std::move(reply.gaps),
-                                             read_gateway_runs(data_directory), std::move(reply.omitted_spans)}};
-  } catch (const EntryLimitError&) {
-    return {.ledger_round = LedgerRoundReply{.exceeds_entry_limit = true}};
   }
+  query.sources.report_gaps(gaps);
+  if (gaps.empty()) validate_ledger_sources(query.sources);
+  return is_missing_archive(query.sources.archive) ? LedgerGroups{} : run_ledger_query(query);
 }
 
-StoreReader create_peer_reader(const LedgerSources& sources, std::vector<FleetMember> peers,
-                               LedgerPeerCall call_ledger_peer) {
-  return PeerReader(sources, std::move(peers), std::move(call_ledger_peer));
+void check_archived_range(const LedgerQuery& query) {
+  const ArchiveCoverage coverage = read_coverage(query);
+  const Minute end = query.filter.minutes.end <= floor_to_minute(query.now)
+                         ? query.filter.minutes.end
+                         : floor_to_minute(query.now - kMaxArchiveLag);
+  std::set<std::string> gaps;
+  for (const auto& [id, progress] : coverage.get_progress()) {
+    // A gateway that has just started has recorded no minute yet. Its run's number is its start time.
+    const bool is_new = progress.end_minute == Minute{} && WallTime{Duration{progress.run_number}} >= end;
+    if (!is_new && !coverage.covers_gateway(id, end))
+      gaps.insert(coverage.describe_gap(id, "it has not finished uploading"));
+  }
+  query.sources.report_gaps(gaps);
 }
 
 }  // namespace vuora

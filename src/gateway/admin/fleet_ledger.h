@@ -1,28 +1,28 @@
 #pragma once
 
-// Ledger queries across a fleet. Any gateway may hold a part of the answer: in an archive of its own, in a log that the
-// shared archive lacks, or as records that endpoints handed over for another gateway.
+// A query of a fleet reads the archive alone. It first has each gateway upload what the archive may lack of its time
+// range, and reports a gap for one that does not. See journal/ledger-queries.md.
 
 #include "gateway/admin/peer_channel.h"
-#include "gateway/archive/ledger_sources.h"
+#include "gateway/archive/ledger_query.h"
 
 namespace vuora {
 
-/// An entry's encoding takes about 300 bytes, and a reply holds 64 MB.
-inline constexpr std::size_t kMaxReplyEntryCount = 150'000;
+struct LedgerFleet {
+  /// The archive names the others that have used it.
+  std::vector<FleetMember> gateways;
+  GatewayId local_id = 0;
+  /// That of gateway `local_id`. It is read in place of the gateway's upload if the gateway does not answer.
+  std::filesystem::path data_directory;
+  /// Throws PeerReplyError if the gateway answers with an error, and any other std::exception if it does not answer.
+  std::function<UploadReply(const FleetMember&, const UploadRequest&)> request_upload;
+};
 
-/// `sources` are one gateway's. `known_archive_identity` may be empty; if it is the caller's, no connection to the
-/// archive is needed. Throws std::exception if the archive is unreadable.
-[[nodiscard]] PeerReply answer_ledger_request(const LedgerSources& sources, const std::string& known_archive_identity,
-                                              const LedgerRequest& request,
-                                              std::size_t max_entry_count = kMaxReplyEntryCount);
+/// `query.sources` has an archive and no data directories. Throws as run_ledger_query and check_previous_archives do.
+[[nodiscard]] LedgerGroups run_fleet_query(LedgerQuery query, const LedgerFleet& fleet);
 
-/// Throws std::exception if the call fails.
-using LedgerPeerCall = std::function<PeerReply(const FleetMember&, const LedgerRequest&)>;
-
-/// Returns LedgerSources::read_peers for `sources`, which must have an archive. A peer that does not answer is a gap,
-/// unless that archive shows that it has the peer's records.
-[[nodiscard]] StoreReader create_peer_reader(const LedgerSources& sources, std::vector<FleetMember> peers,
-                                             LedgerPeerCall call_ledger_peer);
+/// Reports a gap for each gateway that has not uploaded the time range, as far as the archive alone shows it. A range
+/// that has not ended yet may lag.
+void check_archived_range(const LedgerQuery& query);
 
 }  // namespace vuora

@@ -10,8 +10,7 @@
 namespace vuora {
 namespace {
 
-constexpr Duration kLedgerReplyTimeout = 2min;
-constexpr std::size_t kMaxConcurrentLedgerQueries = 4;
+constexpr std::size_t kMaxConcurrentLedgerQueries = 128;
 constexpr std::size_t kMaxCallThreadCount = 512;
 /// Keeps the rate of updates up to a round trip of 450 ms, and bounds their queue on a slow link.
 constexpr int kMaxUnansweredUpdateCount = 5;
@@ -100,9 +99,8 @@ OutgoingPeerConnection connect_to_peer(const FleetMember& peer, std::span<const 
 Duration choose_reply_timeout(const PeerRequest& request) {
   if (const auto* call = std::get_if<PolicyCall>(&request))
     return kPeerTimeout + (call->request.forwarded.changes.empty() ? Duration{} : PolicyIo::kMaxForwardWait);
-  const auto* ledger_request = std::get_if<LedgerRequest>(&request);
-  if (ledger_request == nullptr) return kPeerTimeout;
-  return std::min(ledger_request->archive_timeout + kPeerTimeout, kLedgerReplyTimeout);
+  const auto* upload = std::get_if<UploadRequest>(&request);
+  return kPeerTimeout + (upload != nullptr ? upload->timeout : Duration{});
 }
 
 PeerReply receive_peer_reply(PeerMessageStream& stream, GatewayId peer_id, Duration timeout) {
@@ -129,9 +127,8 @@ PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_ke
     return reply;
   };
   // Only a handshake shows within kPeerTimeout that the peer of a long call is running.
-  if (std::holds_alternative<LedgerRequest>(request)) {
-    return exchange_messages(connect_to_peer(peer, file_keys, kLedgerReplyTimeout));
-  }
+  if (std::holds_alternative<UploadRequest>(request))
+    return exchange_messages(connect_to_peer(peer, file_keys, choose_reply_timeout(request)));
   if (std::optional<OutgoingPeerConnection> connection = pool.take_connection(peer, file_keys)) {
     try {
       return exchange_messages(std::move(*connection));
@@ -204,10 +201,10 @@ PeerReply PeerServer::dispatch_request(const PeerRequest& request) {
       return {.error = error.what()};
     }
   };
-  if (!std::holds_alternative<LedgerRequest>(request)) return create_reply();
+  if (!std::holds_alternative<UploadRequest>(request)) return create_reply();
   PeerReply reply = ++ledger_query_count_ <= kMaxConcurrentLedgerQueries
                         ? create_reply()
-                        : PeerReply{.error = std::string(kTooManyLedgerQueries)};
+                        : PeerReply{.error = "it is answering too many ledger queries"};
   --ledger_query_count_;
   return reply;
 }

@@ -9,9 +9,9 @@
 
 #include "core/ledger/record_mirror.h"
 #include "core/policy/policy_io.h"
-#include "gateway/admin/ledger_messages.h"
 #include "gateway/admin/peer_errors.h"
 #include "gateway/admin/policy_store.h"
+#include "gateway/archive/gateway_run_list.h"
 #include "gateway/directory/fleet_member.h"
 #include "gateway/directory/load_table.h"
 #include "platform/io/connection_server.h"
@@ -43,22 +43,31 @@ struct LedgerPush {
   std::optional<GatewayRun> run;  // Sent instead of `entries`. See GatewayRunList.
 };
 
-using PeerRequest = std::variant<PolicyCall, GatewayRequest, LedgerRequest, LedgerPush, MirrorUpdate, LoadExchange>;
+/// The peer replies once the archive has its entries. See LedgerService::upload_entries.
+struct UploadRequest {
+  std::optional<SessionId> session_id;
+  Duration timeout{};
+};
+
+struct UploadReply {
+  std::uint64_t receipt = 0;
+  std::vector<GatewayRun> runs;  // Those that the peer knows of.
+};
+
+using PeerRequest = std::variant<PolicyCall, GatewayRequest, UploadRequest, LedgerPush, MirrorUpdate, LoadExchange>;
 
 struct PeerReply {
   std::string error;  // Empty on success.
   std::string json;
   std::optional<PolicyReply> policy;
-  std::vector<LedgerEntry> ledger_entries;       // For get_session and LedgerRequest.
-  std::optional<GatewayId> gateway_id;           // PeerServer sets it.
-  std::vector<SessionId> active_session_ids;     // For GatewayRequest, as are the next two.
-  std::vector<SessionId> standby_session_ids;    // Those with both ends attached.
-  std::string log_error;                         // Why the reply to get_session lacks `ledger_entries`.
-  std::optional<LedgerRoundReply> ledger_round;  // For LedgerRequest.
-  std::optional<LoadChanges> load_changes;       // For LoadExchange.
+  std::optional<GatewayId> gateway_id;         // PeerServer sets it.
+  std::vector<SessionId> active_session_ids;   // For GatewayRequest, as is the next.
+  std::vector<SessionId> standby_session_ids;  // Those with both ends attached.
+  std::optional<UploadReply> upload;
+  std::optional<LoadChanges> load_changes;  // For LoadExchange.
 };
 
-/// Blocks for at most a second per step, except for the reply to a LedgerRequest. Throws std::exception if the call
+/// Blocks for at most a second per step, except for the reply to an UploadRequest. Throws std::exception if the call
 /// fails, the peer reports an error, or another gateway than `peer` has its address. If the peer closes a
 /// reused connection, `request` is sent again, so it must be idempotent.
 PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const PeerRequest& request);

@@ -6,6 +6,7 @@
 #include "core/base/error.h"
 #include "gateway/admin/legacy_policy.h"
 #include "gateway/archive/gateway_retirement.h"
+#include "gateway/archive/session_events.h"
 #include "gateway/archive/sql_archive.h"
 #include "platform/http/http_types.h"
 #include "platform/io/clock.h"
@@ -359,6 +360,7 @@ void PolicyService::retire_gateway(GatewayId gateway_id, bool is_forced) {
     const auto time_ns = static_cast<std::uint64_t>(get_wall_time().time_since_epoch().count());
     write_retirement(archive.get_connection(), gateway_id,
                      progress.contains(gateway_id) ? std::max(time_ns, progress.at(gateway_id).run_number) : time_ns);
+    end_abandoned_epochs(archive.get_connection(), gateway_id);
   } catch (const ArchiveError& error) {
     throw HttpError(kHttpUnavailable, error.what());
   }

@@ -61,17 +61,16 @@ std::uint64_t parse_parameter(std::string_view name, std::string_view text, std:
 }
 
 HttpRoute create_json_route(std::function<Json(const HttpRequest&)> handle_request,
-                            std::optional<std::string> parameter_name) {
-  return {
-      [handle_request = std::move(handle_request), valid_name = std::move(parameter_name)](const HttpRequest& request) {
-        for (const auto& [name, value] : request.query) {
-          if (name == valid_name) continue;
-          throw InputError(
-              fmt::format("unknown query parameter {:?}; {}", name,
-                          valid_name ? "the only valid query parameter is " + *valid_name : "this route has none"));
-        }
-        return HttpResponse{kHttpOk, format_json(handle_request(request)) + "\n"};
-      }};
+                            std::vector<std::string> parameter_names) {
+  return {[handle_request = std::move(handle_request), names = std::move(parameter_names)](const HttpRequest& request) {
+    for (const auto& [name, value] : request.query) {
+      if (std::ranges::count(names, name) > 0) continue;
+      const char* prefix = names.size() > 1 ? "the valid query parameters are " : "the only valid query parameter is ";
+      throw InputError(fmt::format("unknown query parameter {:?}; {}{}", name,
+                                   names.empty() ? "this route has none" : prefix, fmt::join(names, ", ")));
+    }
+    return HttpResponse{kHttpOk, format_json(handle_request(request)) + "\n"};
+  }};
 }
 
 }  // namespace vuora

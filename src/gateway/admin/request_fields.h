@@ -30,8 +30,8 @@ class RequestFields {
 [[nodiscard]] std::uint64_t parse_parameter(std::string_view name, std::string_view text, std::uint64_t minimum = 0,
                                             std::uint64_t maximum = UINT64_MAX);
 
-/// The route refuses every query parameter but `parameter_name`.
+/// The route refuses every query parameter but `parameter_names`.
 [[nodiscard]] HttpRoute create_json_route(std::function<Json(const HttpRequest&)> handle_request,
-                                          std::optional<std::string> parameter_name = {});
+                                          std::vector<std::string> parameter_names = {});
 
 }  // namespace vuora

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "gateway/admin/fleet_ledger.h"
 #include "gateway/admin/metrics.h"
 #include "gateway/admin/request_fields.h"
 #include "platform/io/clock.h"
@@ -10,12 +9,8 @@
 namespace vuora {
 namespace {
 
-/// Every gateway adds this much of its own log, because the archive may be down. A longer scan
-/// could exceed the timeout of a peer's call.
 constexpr std::chrono::minutes kDefaultHistory = 1h;
 constexpr std::chrono::minutes kMaxHistory = std::chrono::days{31};
-/// Leaves a peer's call the time to return the session's current state.
-constexpr Duration kLogReadTimeout = 800ms;
 /// A session that has a standby and no primary is starting or moving. A report waits this long for its primary.
 constexpr Duration kActivationTimeout = 500ms;
 
@@ -64,9 +59,9 @@ HttpRoutes StatusService::create_status_routes() const {
           {"GET /v1/gateways/{id}", create_gateway_route(GatewayOperation::get_details)},
           {"POST /v1/gateways/local/drain", create_gateway_route(GatewayOperation::start_drain)},
           {"POST /v1/gateways/{id}/drain", create_gateway_route(GatewayOperation::start_drain)},
-          {"GET /v1/sessions", create_json_route(list_sessions, "account")},
+          {"GET /v1/sessions", create_json_route(list_sessions, {"account"})},
           {"GET /v1/sessions/{id}",
-           create_json_route(std::bind_front(&StatusService::get_session_report, this), "minutes")}};
+           create_json_route(std::bind_front(&StatusService::get_session_report, this), {"minutes"})}};
 }
 
 PeerReply StatusService::handle_request(const GatewayRequest& request) const {
@@ -87,7 +82,6 @@ PeerReply StatusService::handle_request(const GatewayRequest& request) const {
       break;
     case GatewayOperation::get_session:
       reply.json = format_json(describe_connection(snapshot, request.session_id));
-      add_log_entries(request.session_id, reply);
       break;
   }
   for (const SessionStatus& session : snapshot.status.sessions) {
@@ -101,24 +95,9 @@ PeerReply StatusService::handle_request(const GatewayRequest& request) const {
   return reply;
 }
 
-void StatusService::add_log_entries(SessionId session_id, PeerReply& reply) const {
-  const auto task = std::make_shared<std::packaged_task<std::vector<LedgerEntry>()>>(
-      [this, session_id] { return ledger_.read_session_entries(session_id, get_wall_time() - kDefaultHistory); });
-  std::future<std::vector<LedgerEntry>> entries = task->get_future();
-  try {
-    std::unique_lock lock(log_reader_mutex_);
-    if (!log_readers_.try_start_task([task] { (*task)(); })) throw std::runtime_error("too many reads are waiting");
-    lock.unlock();
-    if (entries.wait_for(kLogReadTimeout) != std::future_status::ready) throw std::runtime_error("the read timed out");
-    reply.ledger_entries = entries.get();
-  } catch (const std::exception& error) {
-    reply.log_error = error.what();
-  }
-}
-
 Json StatusService::list_fleet_sessions(const GatewayRequest& request) const {
   if (!fleet_.is_complete() && fleet_.get_member_count() == 1 &&
-      gateway_.take_snapshot().policy_member_ids.size() != 1) {
+      gateway_.take_snapshot().policy_member_ids != std::set{fleet_.get_local_id()}) {
     throw HttpError(kHttpUnavailable, "the other gateways are unknown until this one has reached etcd; ask another");
   }
   // The snapshots of one round are not simultaneous, so a session that moves can be missing from all of them.
@@ -127,7 +106,7 @@ Json StatusService::list_fleet_sessions(const GatewayRequest& request) const {
   std::set<SessionId> active_ids = replies.active_session_ids;
   std::set<SessionId> standby_ids = replies.standby_session_ids;
   const Timestamp deadline = get_monotonic_time() + kActivationTimeout;
-  for (int round = 1; replies.documents.size() > 1 && !replies.has_unreachable_member; ++round) {
+  for (int round = 1; replies.documents.size() > 1 && replies.errors.empty(); ++round) {
     replies = call_all_members(request);
     std::ranges::copy(replies.documents, std::back_inserter(lists));
     active_ids.merge(replies.active_session_ids);
@@ -168,12 +147,10 @@ StatusService::FleetReplies StatusService::call_all_members(const GatewayRequest
       const PeerReply reply = call_member(member, request);
       document = Json::parse(reply.json);
       const std::scoped_lock lock(entry_mutex);
-      std::ranges::copy(reply.ledger_entries, std::back_inserter(replies.ledger_entries));
       for (const SessionId session_id : reply.active_session_ids) {
         if (!replies.active_session_ids.insert(session_id).second) ++replies.duplicate_session_count;
       }
       replies.standby_session_ids.insert(reply.standby_session_ids.begin(), reply.standby_session_ids.end());
-      if (!reply.log_error.empty()) replies.log_errors[member.addresses.gateway_id] = reply.log_error;
     } catch (const std::exception& error) {
       const bool has_stopped = dynamic_cast<const PeerTimeoutError*>(&error) == nullptr &&
                                std::ranges::count(unregistered_peers, member) > 0;
@@ -182,48 +159,12 @@ StatusService::FleetReplies StatusService::call_all_members(const GatewayRequest
         return;
       }
       const std::scoped_lock lock(entry_mutex);
-      replies.has_unreachable_member = true;
+      replies.errors[member.addresses.gateway_id] = error.what();
       document = {{"gateway_id", member.addresses.gateway_id}, {"state", "unreachable"}, {"error", error.what()}};
     }
   });
   std::erase_if(replies.documents, std::mem_fn(&Json::is_discarded));
   return replies;
-}
-
-SessionHistory StatusService::read_session_history(SessionId session_id, WallTime start_time,
-                                                   const FleetReplies& replies) const {
-  const auto call_ledger_peer = [&](const FleetMember& peer, const LedgerRequest& request) {
-    for (const Json& document : replies.documents) {
-      // A second timeout would only delay the report.
-      if (document.contains("error") && document.at("gateway_id") == peer.addresses.gateway_id) {
-        throw std::runtime_error(document.at("error").get<std::string>());
-      }
-    }
-    if (const auto error = replies.log_errors.find(peer.addresses.gateway_id); error != replies.log_errors.end()) {
-      throw PeerReplyError(fmt::format("the log of gateway {} is unreadable: {}", error->first, error->second));
-    }
-    return call_peer(peer, policy_, request);
-  };
-  const auto create_reader = [&](const LedgerSources& sources) -> StoreReader {
-    try {
-      return create_peer_reader(sources, gateway_.list_ledger_peers(), call_ledger_peer);
-    } catch (const std::exception& error) {
-      return [gap = fmt::format("the records of other gateways ({})", error.what())](const StoreRequest&) {
-        return StoreReply{.has_all_entries = true, .gaps = {gap}};
-      };
-    }
-  };
-  SessionHistory history;
-  try {
-    history = ledger_.read_session_history(session_id, start_time, replies.ledger_entries, create_reader);
-  } catch (const std::runtime_error& error) {
-    history.gaps.push_back(fmt::format("every entry ({})", error.what()));
-  }
-  if (!history.archive_error.empty()) {
-    history.gaps.push_back(
-        fmt::format("archived entries, since only the last hour of the logs was read ({})", history.archive_error));
-  }
-  return history;
 }
 
 Json StatusService::get_session_report(const HttpRequest& request) const {
@@ -235,10 +176,10 @@ Json StatusService::get_session_report(const HttpRequest& request) const {
   const Timestamp deadline = get_monotonic_time() + kActivationTimeout;
   FleetReplies replies = call_all_members({GatewayOperation::get_session, session_id});
   while (replies.standby_session_ids.contains(session_id) && !replies.active_session_ids.contains(session_id) &&
-         !replies.has_unreachable_member && get_monotonic_time() < deadline) {
+         replies.errors.empty() && get_monotonic_time() < deadline) {
     replies = call_all_members({GatewayOperation::get_session, session_id});
   }
-  const SessionHistory history = read_session_history(session_id, get_wall_time() - duration, replies);
+  const SessionHistory history = ledger_.read_session_history(session_id, get_wall_time() - duration, replies.errors);
   Json report = describe_session(session_id, replies.documents, history.minutes);
   if (!history.gaps.empty()) report["history_warning"] = describe_gaps(history.gaps);
   return report;

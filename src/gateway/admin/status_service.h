@@ -1,9 +1,8 @@
 #pragma once
 
 #include "gateway/admin/fleet.h"
-#include "gateway/admin/peer_channel.h"
+#include "gateway/admin/ledger_routes.h"
 #include "gateway/admin/status_report.h"
-#include "gateway/archive/ledger_service.h"
 #include "platform/http/http_server.h"
 
 namespace vuora {
@@ -16,15 +15,13 @@ class ManagedGateway {
   [[nodiscard]] virtual GatewaySnapshot take_snapshot() = 0;
   virtual void start_drain() = 0;
   [[nodiscard]] virtual bool is_draining() const = 0;
-  /// Returns the other gateways that may hold a part of the ledger. Throws std::exception if they are unknown.
-  [[nodiscard]] virtual std::vector<FleetMember> list_ledger_peers() const = 0;
 };
 
 /// The operator's part of the admin API: health, metrics, status and drain. It forwards a request for another gateway
 /// over the peer port, so one admin address serves the whole fleet. Thread-safe.
 class StatusService {
  public:
-  StatusService(ManagedGateway& gateway, Fleet& fleet, const PolicyStore& policy, const LedgerService& ledger)
+  StatusService(ManagedGateway& gateway, Fleet& fleet, const PolicyStore& policy, LedgerRoutes& ledger)
       : gateway_(gateway), fleet_(fleet), policy_(policy), ledger_(ledger) {}
 
   // The routes refer to this object.
@@ -35,31 +32,23 @@ class StatusService {
 
  private:
   struct FleetReplies {
-    std::vector<Json> documents;  // Each member's reply, or its `gateway_id` and an `error`.
-    std::vector<LedgerEntry> ledger_entries;
-    std::map<GatewayId, std::string> log_errors;
+    std::vector<Json> documents;              // Each member's reply, or its `gateway_id` and an `error`.
+    std::map<GatewayId, std::string> errors;  // Of the unreachable members.
     std::set<SessionId> active_session_ids;
     std::set<SessionId> standby_session_ids;
     std::size_t duplicate_session_count = 0;  // The primaries beyond the first of each session.
-    bool has_unreachable_member = false;
   };
 
-  /// Sets the `ledger_entries` or the `log_error` of `reply`.
-  void add_log_entries(SessionId session_id, PeerReply& reply) const;
   [[nodiscard]] Json list_fleet_sessions(const GatewayRequest& request) const;
   [[nodiscard]] PeerReply call_member(const FleetMember& member, const GatewayRequest& request) const;
   [[nodiscard]] Json call_selected_gateway(GatewayOperation operation, const HttpRequest& request) const;
   [[nodiscard]] FleetReplies call_all_members(const GatewayRequest& request) const;
-  [[nodiscard]] SessionHistory read_session_history(SessionId session_id, WallTime start_time,
-                                                    const FleetReplies& replies) const;
   [[nodiscard]] Json get_session_report(const HttpRequest& request) const;
 
   ManagedGateway& gateway_;
   Fleet& fleet_;
   const PolicyStore& policy_;
-  const LedgerService& ledger_;
-  mutable std::mutex log_reader_mutex_;
-  mutable ThreadGroup log_readers_{64};
+  LedgerRoutes& ledger_;
 };
 
 }  // namespace vuora

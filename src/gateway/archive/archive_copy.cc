@@ -38,12 +38,14 @@ std::size_t copy_rows(SqlArchive& source, SqlArchive& target) {
   }
   std::size_t entry_count = 0;
   std::size_t damaged_row_count = 0;
-  for (MinuteRowBatch batch = source.read_minute_rows({}); batch.last_key;
-       batch = source.read_minute_rows(batch.last_key)) {
-    target.write_copied_entries(batch.entries);
-    entry_count += batch.entries.size();
+  std::optional<ConnectionKey> last_key;
+  do {
+    CopiedBatch batch = source.read_connections(last_key);
+    for (const auto& [key, history] : batch.contents) entry_count += history.get_entries().size();
+    target.write_copied_connections(std::move(batch.contents));
     damaged_row_count += batch.damaged_row_count;
-  }
+    last_key = batch.last_key;
+  } while (last_key);
   target.copy_uploads(source);
   for (const auto& [gateway_id, run_number] : read_retirements(source.get_connection()))
     write_retirement(target.get_connection(), gateway_id, run_number);

@@ -4,11 +4,14 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <set>
+
+#include "core/base/error.h"
 #include "core/ledger/error_tracker.h"
 #include "core/ledger/log_format.h"
 #include "gateway/archive/archive_copy.h"
 #include "gateway/archive/file_storage.h"
-#include "gateway/archive/ledger_store.h"
+#include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/value_file.h"
 #include "platform/io/clock.h"
 #include "platform/io/random.h"

@@ -65,6 +65,39 @@ constexpr std::array kAddedTables{
 constexpr std::array kAddedIndexes{"ledger_expired_by_time ON ledger_expired (expiry_minute)",
                                    "ledger_accounts_by_time ON ledger_accounts (day_start_minute)"};
 
+/// `ledger_blocks` replaces `ledger_minutes`. `ledger_receipts` has each gateway's last upload on request.
+/// In `ledger_events`, `number` is 0 while an event is pending, and -1 if it was withdrawn.
+constexpr std::array kUploadTables{
+    R"(ledger_blocks (
+         session_id BIGINT, connection_id BIGINT, start_minute BIGINT, first_minute BIGINT NOT NULL,
+         last_minute BIGINT NOT NULL, has_correction BIGINT NOT NULL, content BYTEA NOT NULL,
+         PRIMARY KEY (session_id, connection_id, start_minute)))",
+    "ledger_receipts (uploader_id BIGINT PRIMARY KEY, receipt BIGINT NOT NULL)",
+    R"(ledger_events (
+         session_id BIGINT, connection_id BIGINT, is_end BIGINT, number BIGINT NOT NULL, token BIGINT NOT NULL,
+         ready_ms BIGINT NOT NULL, time_ms BIGINT NOT NULL, gateway_id BIGINT NOT NULL, epoch BIGINT NOT NULL,
+         account BYTEA NOT NULL, cause BYTEA NOT NULL,
+         PRIMARY KEY (session_id, connection_id, is_end)))",
+};
+
+constexpr std::array kUploadIndexes{
+    "ledger_corrections ON ledger_blocks (session_id, connection_id, has_correction) WHERE has_correction = 1",
+    "ledger_events_by_number ON ledger_events (number, ready_ms)"};
+
+std::string repeat_list_item(std::string_view item, std::size_t count) {
+  return fmt::to_string(fmt::join(std::vector(count, item), ","));
+}
+
+/// Creates those of `tables` and `indexes` that are missing. Call it within a write transaction.
+void create_tables(SqlConnection& connection, std::span<const char* const> tables,
+                   std::span<const char* const> indexes) {
+  const SqlDialect& dialect = connection.get_dialect();
+  for (const char* table : tables)
+    connection.execute_statement(fmt::format("CREATE TABLE IF NOT EXISTS {} {}", table, dialect.table_options), {}, {});
+  for (const char* index : indexes)
+    connection.execute_statement(fmt::format("CREATE INDEX IF NOT EXISTS {}", index), {}, {});
+}
+
 /// Each number is its byte count, then its significant bytes in big-endian order. That preserves the order of ranks.
 void append_rank(const RecordRank& rank, ByteVector& output) {
   for (const std::uint64_t number : rank) {
@@ -122,7 +155,7 @@ std::optional<Record> decode_record(ByteView bytes, std::optional<std::string_vi
           ? std::ranges::equal(trailer, compute_record_trailer(bytes.first(bytes.size() - trailer.size()), account))
           : trailer.empty();
   if (!version || *version > kRecordFormatVersion || !record || !is_intact) {
-    throw ArchiveError("archive: a record is damaged, or needs a later release");
+    throw ArchiveError(kDamagedRecordMessage);
   }
   return record;
 }
@@ -158,25 +191,58 @@ ArchiveSchema read_archive_schema(SqlConnection& connection, bool is_writer) {
 bool has_archive_schema(SqlConnection& connection) { return read_archive_schema(connection) != ArchiveSchema::absent; }
 
 void create_archive_schema(SqlConnection& connection) {
-  const SqlDialect& dialect = connection.get_dialect();
-  const auto execute_sql = [&](std::string_view sql) { connection.execute_statement(std::string(sql), {}, {}); };
   connection.begin_write_transaction();
-  execute_sql(dialect.lock_schema);
+  connection.execute_statement(std::string(connection.get_dialect().lock_schema), {}, {});
   if (!has_archive_schema(connection)) {
-    for (const char* table : kTables) execute_sql(fmt::format("CREATE TABLE {} {}", table, dialect.table_options));
-    for (const char* index : kIndexes) execute_sql(fmt::format("CREATE INDEX {}", index));
-    execute_sql(fmt::format("INSERT INTO ledger_schema VALUES ({})", kSchemaVersion));
+    create_tables(connection, kTables, kIndexes);
+    connection.execute_statement("INSERT INTO ledger_schema VALUES (?)", encode_row(std::uint64_t{kSchemaVersion}), {});
   }
   // The restore of an earlier release's dump leaves these in place.
-  for (const char* table : kAddedTables) {
-    execute_sql(fmt::format("CREATE TABLE IF NOT EXISTS {} {}", table, dialect.table_options));
-  }
-  for (const char* index : kAddedIndexes) execute_sql(fmt::format("CREATE INDEX IF NOT EXISTS {}", index));
-  execute_sql("COMMIT");
+  create_tables(connection, kAddedTables, kAddedIndexes);
+  connection.execute_statement("COMMIT", {}, {});
 }
 
-std::string repeat_list_item(std::string_view item, std::size_t count) {
-  return fmt::to_string(fmt::join(std::vector(count, item), ","));
+void create_upload_tables(SqlConnection& connection) {
+  const auto has_tables = [&] {
+    return std::ranges::all_of(
+        kUploadTables, [&](std::string_view table) { return has_table(connection, table.substr(0, table.find(' '))); });
+  };
+  if (has_tables()) return;
+  connection.begin_write_transaction();
+  connection.execute_statement(std::string(connection.get_dialect().lock_schema), {}, {});
+  if (!has_tables()) create_tables(connection, kUploadTables, kUploadIndexes);
+  connection.execute_statement("COMMIT", {}, {});
+}
+
+void insert_rows(SqlConnection& connection, std::string_view table, std::vector<SqlValues> rows,
+                 std::string_view conflict_action, const SqlRowVisitor& visit_row) {
+  for (std::size_t first_index = 0; first_index < rows.size(); first_index += kMaxRowsPerStatement) {
+    const auto chunk = std::span(rows).subspan(first_index, std::min(kMaxRowsPerStatement, rows.size() - first_index));
+    const std::string placeholders = fmt::format("({})", repeat_list_item("?", chunk.front().size()));
+    SqlValues parameters;
+    for (SqlValues& row : chunk) std::ranges::move(row, std::back_inserter(parameters));
+    connection.execute_statement(fmt::format("INSERT INTO {} AS existing VALUES {} ON CONFLICT {}", table,
+                                             repeat_list_item(placeholders, chunk.size()), conflict_action),
+                                 parameters, visit_row);
+  }
+}
+
+RowSelector select_by_keys(SqlConnection& connection, std::span<const ConnectionKey> keys, std::string condition) {
+  return [&connection, keys, condition = std::move(condition)](std::string_view columns, std::string_view table,
+                                                               const SqlRowVisitor& visit_row) {
+    for (std::size_t first_index = 0; first_index < keys.size(); first_index += kMaxRowsPerStatement) {
+      const auto chunk = keys.subspan(first_index, std::min(kMaxRowsPerStatement, keys.size() - first_index));
+      SqlValues parameters;
+      for (const auto& [session_id, connection_id] : chunk)
+        std::ranges::move(encode_row(session_id, connection_id), std::back_inserter(parameters));
+      connection.execute_statement(
+          fmt::format(R"(WITH requested (requested_session_id, requested_connection_id) AS (VALUES {})
+                         SELECT {} FROM requested CROSS JOIN {}
+                         WHERE session_id = requested_session_id AND connection_id = requested_connection_id AND {})",
+                      repeat_list_item("(?,?)", chunk.size()), columns, table, condition),
+          parameters, visit_row);
+    }
+  };
 }
 
 SqlValue encode_column(const std::optional<GatewayCopy>& copy) { return encode_record(copy); }

@@ -2,6 +2,9 @@
 
 // The archive's tables, and the encoding of their columns.
 
+#include <map>
+#include <ranges>
+
 #include "core/ledger/ledger_entry.h"
 #include "gateway/archive/sql_connection.h"
 
@@ -11,9 +14,11 @@ namespace vuora {
 inline constexpr std::size_t kMaxRowsPerStatement = 128;
 /// A record's column ends with its checksum.
 inline constexpr std::size_t kRecordTrailerSize = 5;
+inline constexpr const char* kDamagedRecordMessage = "archive: a record is damaged, or needs a later release";
 
 /// An `initial` schema, of releases up to 0.2.0, lacks some tables, which those releases ignore.
 /// It is `restricted` for a writer that may neither create nor write those tables, and does without them.
+/// Up to 0.3.0, a `current` one may still lack the tables that create_upload_tables adds.
 enum class ArchiveSchema : std::uint8_t { absent, initial, restricted, current };
 
 /// Both throw ArchiveError if a later release created the tables.
@@ -21,6 +26,8 @@ enum class ArchiveSchema : std::uint8_t { absent, initial, restricted, current }
 [[nodiscard]] bool has_archive_schema(SqlConnection& connection);
 /// Creates the missing tables. Several gateways may call this at once.
 void create_archive_schema(SqlConnection& connection);
+/// The same for the tables that release 0.4.0 added, without which no writer works.
+void create_upload_tables(SqlConnection& connection);
 
 [[nodiscard]] inline SqlValue encode_column(ByteVector bytes) { return bytes; }
 /// Ids of 2^63 and above are stored as negative numbers.
@@ -45,9 +52,25 @@ template <typename... Value>
   return row;
 }
 
-/// Returns `count` copies of `item`, separated by commas.
-[[nodiscard]] std::string repeat_list_item(std::string_view item, std::size_t count);
+/// `visit_row` gets the rows of a RETURNING clause in `conflict_action`, which names the stored row `existing`.
+void insert_rows(SqlConnection& connection, std::string_view table, std::vector<SqlValues> rows,
+                 std::string_view conflict_action, const SqlRowVisitor& visit_row = {});
 
+/// Visits `columns` of some connections' rows in `table`.
+using RowSelector = std::function<void(std::string_view columns, std::string_view table, const SqlRowVisitor&)>;
+/// The result refers to `connection` and `keys`.
+[[nodiscard]] RowSelector select_by_keys(SqlConnection& connection, std::span<const ConnectionKey> keys,
+                                         std::string condition = "TRUE");
+
+template <typename Value>
+[[nodiscard]] std::vector<ConnectionKey> list_keys(const std::map<ConnectionKey, Value>& values) {
+  const auto keys = std::views::keys(values);
+  return {keys.begin(), keys.end()};
+}
+
+[[nodiscard]] inline ConnectionKey decode_connection_key(const SqlRow& row, int column) {
+  return {row.get_integer(column), row.get_integer(column + 1)};
+}
 [[nodiscard]] inline Minute floor_to_day(Minute minute) { return std::chrono::floor<std::chrono::days>(minute); }
 [[nodiscard]] Minute decode_minute(const SqlRow& row, int column);
 /// Decodes a row that starts with a minute, a gateway record and a client record. `account` is its connection's.

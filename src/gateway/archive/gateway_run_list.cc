@@ -25,12 +25,15 @@ void GatewayRunList::add_run(GatewayRun run) {
   run_numbers_[run.gateway_id] = run.run_number;
 }
 
-void GatewayRunList::save_changes() {
+std::vector<GatewayRun> GatewayRunList::list_runs() {
   std::vector<GatewayRun> runs;
-  {
-    const std::scoped_lock lock(mutex_);
-    for (const auto& [gateway_id, run_number] : run_numbers_) runs.push_back({gateway_id, run_number});
-  }
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [gateway_id, run_number] : run_numbers_) runs.push_back({gateway_id, run_number});
+  return runs;
+}
+
+void GatewayRunList::save_changes() {
+  std::vector<GatewayRun> runs = list_runs();
   if (runs == saved_runs_) return;
   write_value_file(data_directory_ / kRunListName, runs, kQueryFileMode);
   saved_runs_ = std::move(runs);

@@ -9,9 +9,17 @@
 #include <mutex>
 #include <vector>
 
-#include "gateway/archive/ledger_store.h"
+#include "core/ledger/ledger_entry.h"
 
 namespace vuora {
+
+/// One process of a gateway. A later one has a higher number.
+struct GatewayRun {
+  GatewayId gateway_id = 0;
+  std::uint64_t run_number = 0;
+
+  bool operator==(const GatewayRun&) const = default;
+};
 
 /// Thread-safe, with one thread that calls save_changes.
 class GatewayRunList {
@@ -20,7 +28,8 @@ class GatewayRunList {
   GatewayRunList(std::filesystem::path data_directory, GatewayId gateway_id, WallTime now);
 
   [[nodiscard]] GatewayRun get_local_run() const { return local_run_; }
-  /// Performs no I/O.
+  /// Neither performs I/O.
+  [[nodiscard]] std::vector<GatewayRun> list_runs();
   void add_run(GatewayRun run);
   /// Throws std::system_error on failure.
   void save_changes();

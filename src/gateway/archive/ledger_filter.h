@@ -18,12 +18,6 @@ struct LedgerFilter {
     return (!account || account == entry.account) && (!session_id || session_id == entry.get_identity().session_id) &&
            (!gateway_id || gateway_id == entry.get_identity().gateway_id);
   }
-  /// Returns whether `entry` is within `minutes`, and its connection can match once other stores' entries are merged.
-  [[nodiscard]] bool may_match_entry(const LedgerEntry& entry) const {
-    if (!minutes.contains(entry.get_minute())) return false;
-    return entry.has_known_account() ? matches_connection(entry)
-                                     : LedgerFilter{{}, session_id, gateway_id}.matches_connection(entry);
-  }
 };
 
 /// The connections whose id has the remainder `index` when divided by `count`, which is a power of two.

@@ -7,18 +7,17 @@
 
 #include "core/base/error.h"
 #include "platform/io/process_settings.h"
+#include "platform/text/calendar_time.h"
 
 namespace vuora {
 namespace {
 
-/// Each thread's statement passes over the other threads' rows too, so more of them gain little.
-constexpr unsigned kMaxQueryThreadCount = 8;
 /// A thread merges its groups into the result at this count, so that `max_group_count` bounds the memory of all.
 constexpr std::size_t kMaxThreadGroupCount = 16'384;
 
-std::size_t choose_query_thread_count(const LedgerFilter& filter) {
-  if (filter.session_id) return 1;
-  return std::bit_floor(std::min(count_available_cores(), kMaxQueryThreadCount));
+std::size_t choose_query_thread_count(const LedgerQuery& query) {
+  if (query.filter.session_id) return 1;
+  return std::bit_floor(std::min(count_available_cores(), query.max_thread_count));
 }
 
 GroupKey build_group_key(const LedgerEntry& entry, const std::set<GroupColumn>& columns) {
@@ -35,43 +34,63 @@ void add_history(LedgerGroups& groups, const ConnectionHistory& history, const L
   for (const auto& [minute, totals] : history.compute_minute_totals(query.now)) {
     if (!query.filter.minutes.contains(minute) || totals == LedgerTotals{}) continue;
     if (query.group_by.contains(GroupColumn::minute)) key.minute = minute;
-    groups[key] += totals;
+    if (key > query.last_key) groups[key] += totals;
   }
 }
 
 /// Empties `source`.
-void merge_groups(LedgerGroups& target, LedgerGroups& source, std::size_t max_group_count) {
+void merge_groups(LedgerGroups& target, LedgerGroups& source, const LedgerQuery& query) {
   target.merge(source);
   for (const auto& [key, totals] : std::exchange(source, {})) target[key] += totals;
-  if (target.size() <= max_group_count) return;
+  while (query.is_paged && target.size() > query.max_group_count) target.erase(std::prev(target.end()));
+  if (target.size() <= query.max_group_count) return;
   throw InputError(
-      fmt::format("the result has more than {} rows: add a filter, or group by fewer columns", max_group_count));
+      fmt::format("the result has more than {} rows: add a filter, or group by fewer columns", query.max_group_count));
 }
 
 }  // namespace
 
-void validate_ledger_query(const LedgerQuery& query) {
-  validate_ledger_sources(query.sources);
-  if (query.filter.minutes.start >= query.filter.minutes.end) throw InputError("--from must be earlier than --to");
+Minute parse_range_start(const std::string& text, std::string_view name) {
+  return floor_to_minute(parse_wall_time(text, name));
+}
+
+Minute parse_range_end(const std::string& text, std::string_view name) {
+  return std::chrono::ceil<std::chrono::minutes>(parse_wall_time(text, name));
 }
 
 LedgerGroups run_ledger_query(const LedgerQuery& query) {
   LedgerFilter filter = query.filter;
   filter.needs_every_minute = query.group_by.contains(GroupColumn::minute);
   LedgerGroups groups;
+  std::map<GatewayId, MinuteRange> lost_minutes;
   std::mutex groups_mutex;
-  std::vector<LedgerGroups> groups_by_thread(choose_query_thread_count(filter));
+  std::vector<LedgerGroups> groups_by_thread(choose_query_thread_count(query));
   std::vector<HistoryVisitor> visitors;
   for (LedgerGroups& thread_groups : groups_by_thread) {
     visitors.emplace_back([&](const ConnectionHistory& history) {
       add_history(thread_groups, history, query);
+      for (const Minute boundary : {filter.minutes.start, filter.minutes.end}) {
+        const std::optional<MinuteRange> lost = history.find_lost_minutes(boundary);
+        if (!lost) continue;
+        const std::scoped_lock lock(groups_mutex);
+        MinuteRange& range =
+            lost_minutes.try_emplace(history.get_latest_entry().get_identity().gateway_id, *lost).first->second;
+        range = {std::min(range.start, lost->start), std::max(range.end, lost->end)};
+      }
       if (thread_groups.size() < kMaxThreadGroupCount) return;
       const std::scoped_lock lock(groups_mutex);
-      merge_groups(groups, thread_groups, query.max_group_count);
+      merge_groups(groups, thread_groups, query);
     });
   }
   visit_ledger_in_parallel(query.sources, filter, visitors);
-  for (LedgerGroups& thread_groups : groups_by_thread) merge_groups(groups, thread_groups, query.max_group_count);
+  for (LedgerGroups& thread_groups : groups_by_thread) merge_groups(groups, thread_groups, query);
+  std::set<std::string> gaps;
+  for (const auto& [gateway_id, range] : lost_minutes) {
+    gaps.insert(fmt::format(
+        "traffic of gateway {} from {} to {}, whose minutes were lost (use a range that starts and ends outside them)",
+        gateway_id, format_wall_time(range.start), format_wall_time(range.end)));
+  }
+  query.sources.report_gaps(gaps);
   return groups;
 }
 

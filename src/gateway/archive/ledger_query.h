@@ -24,16 +24,23 @@ struct LedgerQuery {
   LedgerFilter filter;
   std::set<GroupColumn> group_by;
   WallTime now;
-  /// A group takes about 750 bytes.
+  /// A group takes about 800 bytes.
   std::size_t max_group_count = 1'000'000;
+  /// With `is_paged`, the result is the first `max_group_count` groups that follow `last_key`.
+  bool is_paged = false;
+  std::optional<GroupKey> last_key;
+  /// Each thread's statement passes over the other threads' rows too, so more of them gain little.
+  unsigned max_thread_count = 8;
 };
 
 using LedgerGroups = std::map<GroupKey, LedgerTotals>;
 
-/// Throws InputError if a source is missing or the time range is empty.
-void validate_ledger_query(const LedgerQuery& query);
+/// Both parse a time as parse_wall_time does, and widen the range to whole minutes.
+[[nodiscard]] Minute parse_range_start(const std::string& text, std::string_view name);
+[[nodiscard]] Minute parse_range_end(const std::string& text, std::string_view name);
 
 /// Sums the matching minutes of the matching connections. Throws InputError beyond `query.max_group_count` groups.
+/// It reports a gap for each end of the time range that lies within lost minutes.
 [[nodiscard]] LedgerGroups run_ledger_query(const LedgerQuery& query);
 
 }  // namespace vuora

@@ -2,18 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "core/ledger/ledger.h"
 #include "gateway/archive/archive_list.h"
 #include "gateway/archive/archive_retention.h"
 #include "gateway/archive/backlog_time_file.h"
 #include "gateway/archive/file_storage.h"
-#include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/ledger_clock.h"
-#include "gateway/archive/ledger_query.h"
+#include "gateway/archive/session_events.h"
 #include "gateway/archive/shared_archive.h"
 #include "gateway/archive/shared_memory.h"
 #include "gateway/archive/stall_monitor.h"
 #include "gateway/archive/upload_progress_writer.h"
+#include "gateway/archive/upload_requests.h"
 #include "platform/io/clock.h"
 #include "platform/io/periodic_task.h"
 #include "platform/io/random.h"
@@ -23,7 +25,10 @@ namespace {
 
 /// How long a stop waits for the archive. Entries that it does not upload are in the log for the next start.
 constexpr Duration kStopTimeout = 3s;
-constexpr Duration kStatusQueryTimeout = 2s;
+/// A requested upload is repeated, because the server may have had no free connection.
+constexpr int kMaxUploadAttemptCount = 3;
+constexpr Duration kUploadRetryDelay = 200ms;
+constexpr Duration kUploadPollInterval = 100ms;
 constexpr Duration kStateSaveInterval = 2s;
 constexpr Duration kExpiredKeyCheckInterval = 1min;
 constexpr Duration kHealthLogInterval = 5s;
@@ -62,14 +67,6 @@ std::vector<LedgerEntry> recover_backlog(const SharedMemory& memory) {
   }
 }
 
-LedgerQuery create_session_query(const std::filesystem::path& data_directory, SessionId session_id,
-                                 WallTime start_time) {
-  return {.sources = {"", {data_directory}, kStatusQueryTimeout, start_time - 2min},
-          .filter = {.session_id = session_id, .minutes = {floor_to_minute(start_time)}, .needs_every_minute = true},
-          .group_by = {GroupColumn::minute},
-          .now = get_wall_time()};
-}
-
 }  // namespace
 
 struct LedgerService::Components {
@@ -90,17 +87,44 @@ struct LedgerService::Components {
              [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); },
              config.archive_retention.value_or(0s), backlog_time_file.get_start_time(), config.copy_urgent_entries,
              std::bind_front(&Components::preserve_backlog, this)},
-            memory.get_region(), storage, [this] { return shared_archive.create_handle(); }, clock.read_time()) {}
+            memory.get_region(), storage, [this] { return create_archive_handle(); }, clock.read_time()) {}
 
   [[nodiscard]] bool is_past_stop_deadline() const { return get_monotonic_time() >= stop_deadline.load(); }
 
+  void check_stop_deadline() const {
+    if (is_past_stop_deadline()) throw ArchiveError("archive: no answer before the gateway stopped");
+  }
+
+  [[nodiscard]] std::shared_ptr<Archive> create_archive_handle() {
+    check_stop_deadline();
+    return shared_archive.create_handle();
+  }
+
   [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
     const auto is_cancelled = [this] { return is_past_stop_deadline(); };
-    if (is_cancelled()) throw ArchiveError("archive: no answer before the gateway stopped");
+    check_stop_deadline();
     auto archive = std::make_shared<SqlArchive>(
         config.archive, SqlOptions{.is_writer = true, .is_cancelled = is_cancelled, .stall_monitor = &archive_monitor});
     archive_list.register_archive(*archive);
     return archive;
+  }
+
+  [[nodiscard]] std::shared_ptr<SqlArchive> connect_for_uploads() {
+    std::shared_ptr<SqlArchive> archive = connect_archive();
+    // Before this process's first upload, each epoch of this gateway in the archive is an earlier process's.
+    if (!has_connected) end_abandoned_epochs(archive->get_connection(), config.gateway_id);
+    has_connected = true;
+    return archive;
+  }
+
+  std::uint64_t upload_requested_entries(const UploadRequests::SessionIds& session_ids) {
+    const std::shared_ptr<Archive> handle = create_archive_handle();  // All steps then share one connection.
+    ledger.upload_all_entries(session_ids, clock.read_time());
+    shared_archive.run_operation([this](SqlArchive& archive) {
+      archive_list.register_archive(archive, true);
+      archive.write_receipt(config.gateway_id, ++last_receipt);
+    });
+    return last_receipt;
   }
 
   [[nodiscard]] Timestamp delete_expired_connections(ArchiveRetention& retention, LedgerTime now) const {
@@ -151,7 +175,10 @@ struct LedgerService::Components {
   Timestamp run_task(LedgerTask task, LedgerTime now) {
     std::optional<StallMonitor::Call> call;
     if (task == LedgerTask::write_log) call.emplace(disk_monitor);
-    return ledger.run_task(task, now);
+    if (task != LedgerTask::replicate) return ledger.run_task(task, now);
+    const Timestamp request_time =
+        upload_requests.serve_requests(std::bind_front(&Components::upload_requested_entries, this));
+    return std::min(request_time, ledger.run_task(task, now));
   }
 
   [[nodiscard]] LedgerHealth get_health(Timestamp now) const {
@@ -183,7 +210,10 @@ struct LedgerService::Components {
   std::atomic<Timestamp> stop_deadline = kNever;
   StallMonitor disk_monitor;
   mutable StallMonitor archive_monitor;
-  SharedArchive shared_archive{[this] { return connect_archive(); }, [this] { return is_past_stop_deadline(); }};
+  SharedArchive shared_archive{[this] { return connect_for_uploads(); }, [this] { return is_past_stop_deadline(); }};
+  bool has_connected = false;
+  UploadRequests upload_requests;
+  std::uint64_t last_receipt = runs.get_local_run().run_number;
   std::vector<LedgerEntry> recovered_backlog;  // Until `ledger` has queued it.
   UploadProgressWriter progress_writer;
   Ledger ledger;
@@ -262,6 +292,8 @@ LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_
 
 LedgerHealth LedgerService::get_health() const { return components_->get_health(get_monotonic_time()); }
 
+std::vector<GatewayRun> LedgerService::list_runs() const { return components_->runs.list_runs(); }
+
 GatewayRun LedgerService::get_local_run() const { return components_->runs.get_local_run(); }
 
 void LedgerService::add_peer_run(GatewayRun run) {
@@ -269,40 +301,25 @@ void LedgerService::add_peer_run(GatewayRun run) {
   components_->clock_thread->request_iteration();
 }
 
-std::string LedgerService::get_archive_identity() const { return components_->progress_writer.get_archive_identity(); }
-
-std::vector<LedgerEntry> LedgerService::read_session_entries(SessionId session_id, WallTime start_time) const {
-  LedgerQuery query = create_session_query(components_->config.data_directory, session_id, start_time);
-  // The caller's LedgerRequest finds the gaps that the archive does not fill.
-  query.sources.report_gap = [](const std::string&) {};
-  std::vector<LedgerEntry> entries;
-  visit_ledger(query.sources, query.filter, [&](const ConnectionHistory& history) {
-    for (const auto& [minute, entry] : history.get_entries()) entries.push_back(entry);
-  });
-  return entries;
-}
-
-SessionHistory LedgerService::read_session_history(
-    SessionId session_id, WallTime start_time, std::span<const LedgerEntry> peer_entries,
-    const std::function<StoreReader(const LedgerSources&)>& create_peer_reader) const {
-  SessionHistory history;
-  LedgerQuery log_query = create_session_query(components_->config.data_directory, session_id, start_time);
-  log_query.sources.peer_entries = peer_entries;
-  log_query.sources.report_gap = [&](const std::string& gap) { history.gaps.push_back(gap); };
-  LedgerQuery query = log_query;
-  query.sources.archive = components_->config.archive;
-  query.sources.log_start_time.reset();  // The baseline of a handover can be of any age.
-  if (create_peer_reader) query.sources.read_peers = create_peer_reader(query.sources);
-  LedgerGroups groups;
-  try {
-    check_previous_archives(query.sources.archive, query.sources.get_sql_options(), query.sources.data_directories);
-    groups = run_ledger_query(query);
-  } catch (const ArchiveError& error) {
-    history.archive_error = error.what();
-    groups = run_ledger_query(log_query);
+std::uint64_t LedgerService::upload_entries(std::optional<SessionId> session_id, Duration timeout,
+                                            const std::function<bool()>& is_cancelled) {
+  const Timestamp deadline = get_monotonic_time() + timeout;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const std::shared_future<std::uint64_t> receipt = components_->upload_requests.add_request(session_id);
+    components_->task_threads.at(LedgerTask::replicate)->request_iteration();
+    while (receipt.wait_for(kUploadPollInterval) != std::future_status::ready) {
+      if (is_cancelled()) throw std::runtime_error("it is stopping");
+      if (get_monotonic_time() < deadline) continue;
+      throw std::runtime_error(fmt::format("its upload has not finished within {} s, and {} bytes of its log remain",
+                                           to_seconds(timeout), get_health().archive_backlog_bytes));
+    }
+    try {
+      return receipt.get();
+    } catch (const std::runtime_error&) {
+      if (attempt_count == kMaxUploadAttemptCount || get_monotonic_time() + (2 * kUploadRetryDelay) > deadline) throw;
+    }
+    std::this_thread::sleep_for(kUploadRetryDelay);
   }
-  for (const auto& [key, totals] : groups) history.minutes.push_back({key.minute, totals});
-  return history;
 }
 
 void release_shared_memory(const std::filesystem::path& data_directory) {

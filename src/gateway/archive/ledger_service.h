@@ -7,7 +7,7 @@
 #include "core/ledger/ledger_health.h"
 #include "core/ledger/ledger_sink.h"
 #include "core/ledger/record_mirror.h"
-#include "gateway/archive/ledger_sources.h"
+#include "gateway/archive/gateway_run_list.h"
 
 namespace vuora {
 
@@ -23,12 +23,6 @@ struct LedgerServiceConfig {
   std::optional<Duration> archive_retention;
   std::string client_address;  // As advertised. It distinguishes gateways of different fleets on one host.
   decltype(LedgerConfig::copy_urgent_entries) copy_urgent_entries = LedgerConfig{}.copy_urgent_entries;
-};
-
-struct SessionHistory {
-  std::vector<MinuteTotals> minutes;
-  std::string archive_error;      // If not empty, `minutes` lacks what only the archive holds.
-  std::vector<std::string> gaps;  // What else it may lack. See StoreReply.
 };
 
 /// A gateway's ledger on shared memory, log files and an SQL archive, with its background threads. Thread-safe.
@@ -50,19 +44,16 @@ class LedgerService {
   [[nodiscard]] LedgerTotals get_totals() const;
   [[nodiscard]] LedgerHealth get_health() const;
 
-  /// See GatewayRunList. Neither performs I/O.
+  /// See GatewayRunList. None of these performs I/O.
+  [[nodiscard]] std::vector<GatewayRun> list_runs() const;
   [[nodiscard]] GatewayRun get_local_run() const;
   void add_peer_run(GatewayRun run);
-  /// See UploadProgressWriter.
-  [[nodiscard]] std::string get_archive_identity() const;
 
-  /// Returns the session's readable entries in the log files since `start_time`, for a caller whose archive is down.
-  [[nodiscard]] std::vector<LedgerEntry> read_session_entries(SessionId session_id, WallTime start_time) const;
-  /// Returns the session's minutes since `start_time`, merged from this gateway's log, `peer_entries`, and, if the
-  /// archive is available, from it and the result of `create_peer_reader`. Both methods block on I/O.
-  [[nodiscard]] SessionHistory read_session_history(
-      SessionId session_id, WallTime start_time, std::span<const LedgerEntry> peer_entries = {},
-      const std::function<StoreReader(const LedgerSources&)>& create_peer_reader = {}) const;
+  /// Returns once the archive has all that this gateway holds of `session_id`, or of every session. The archive then
+  /// has the returned receipt, or a higher one. Throws std::runtime_error if that fails or takes `timeout`.
+  [[nodiscard]] std::uint64_t upload_entries(
+      std::optional<SessionId> session_id, Duration timeout,
+      const std::function<bool()>& is_cancelled = [] { return false; });
 
  private:
   struct Components;

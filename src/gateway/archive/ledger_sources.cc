@@ -6,20 +6,15 @@
 #include <algorithm>
 #include <future>
 
+#include "core/base/error.h"
 #include "core/ledger/log_storage.h"
 #include "gateway/archive/archive_reader.h"
 #include "gateway/archive/expired_key_mirror.h"
 #include "gateway/archive/file_storage.h"
-#include "gateway/archive/store_rounds.h"
+#include "gateway/archive/log_store.h"
 
 namespace vuora {
 namespace {
-
-bool is_missing_archive(const std::string& location) {
-  if (location.empty()) return false;
-  validate_archive_location(location);
-  return !is_postgres_uri(location) && !std::filesystem::is_regular_file(location);
-}
 
 std::optional<ArchiveReader> open_archive(const LedgerSources& sources) {
   if (sources.archive.empty()) return std::nullopt;
@@ -27,9 +22,8 @@ std::optional<ArchiveReader> open_archive(const LedgerSources& sources) {
 }
 
 /// `other_contents` holds the same partition.
-void visit_partition(const LedgerSources& sources, std::optional<ArchiveReader> archive, LedgerContents other_contents,
-                     std::vector<ConnectionKey> expired_keys, const LedgerFilter& filter, ConnectionPartition partition,
-                     const HistoryVisitor& visit_history) {
+void visit_partition(const LedgerSources& sources, LedgerContents other_contents, const LedgerFilter& filter,
+                     ConnectionPartition partition, const HistoryVisitor& visit_history) {
   // After the retention has deleted a connection, a late handover would book all of its traffic again.
   LedgerContents handovers;
   std::vector<ConnectionKey> handover_keys;
@@ -42,9 +36,10 @@ void visit_partition(const LedgerSources& sources, std::optional<ArchiveReader> 
       visit_history(history);
     }
   };
-  if (archive) {
+  std::vector<ConnectionKey> expired_keys;
+  if (std::optional<ArchiveReader> archive = open_archive(sources)) {
     archive->visit_histories(filter, partition, std::move(other_contents), visit_matching_history);
-    std::ranges::move(archive->find_expired_keys(handover_keys), std::back_inserter(expired_keys));
+    expired_keys = archive->find_expired_keys(handover_keys);
   } else {
     for (auto& [key, history] : other_contents) visit_matching_history(history);
   }
@@ -56,6 +51,17 @@ void visit_partition(const LedgerSources& sources, std::optional<ArchiveReader> 
 }
 
 }  // namespace
+
+bool is_missing_archive(const std::string& location) {
+  if (location.empty()) return false;
+  validate_archive_location(location);
+  return !is_postgres_uri(location) && !std::filesystem::is_regular_file(location);
+}
+
+void LedgerSources::report_gaps(const std::set<std::string>& gaps) const {
+  if (!gaps.empty() && !report_gap) throw StorageError(describe_gaps({gaps.begin(), gaps.end()}));
+  std::ranges::for_each(gaps, report_gap);
+}
 
 bool has_ledger_directory(const std::filesystem::path& data_directory) {
   return !data_directory.empty() && std::filesystem::is_directory(get_ledger_directory(data_directory));
@@ -86,26 +92,28 @@ void visit_ledger(const LedgerSources& sources, const LedgerFilter& filter, cons
 
 void visit_ledger_in_parallel(const LedgerSources& sources, const LedgerFilter& filter,
                               std::span<const HistoryVisitor> visitors) {
-  std::optional<ArchiveReader> archive = open_archive(sources);
-  const std::size_t count = visitors.size();
-  StoreReply others = read_other_stores(sources, filter, archive, count);
-  const std::set gaps(others.gaps.begin(), others.gaps.end());
-  if (!gaps.empty() && !sources.report_gap) throw StorageError(describe_gaps({gaps.begin(), gaps.end()}));
-  std::ranges::for_each(gaps, sources.report_gap);
-  std::vector<LedgerContents> partitions(count);
-  for (const LedgerEntry& entry : std::exchange(others.entries, {})) {
-    partitions[entry.get_key().second % count][entry.get_key()].add_entry(entry);
+  const bool reads_both = !sources.archive.empty() && !sources.data_directories.empty();
+  const LogStore logs(sources.data_directories,
+                      reads_both ? open_archive(sources).value().read_watermark_sizes() : WatermarkSizes{}, filter);
+  const std::size_t pass_count = logs.count_partitions();
+  std::set<std::string> gaps;
+  for (std::size_t pass = 0; pass < pass_count; ++pass) {
+    LedgerContents contents = logs.read_partition({pass, pass_count}, visitors.size(), gaps);
+    std::vector<LedgerContents> parts(visitors.size());
+    while (!contents.empty()) {
+      auto node = contents.extract(contents.begin());
+      parts[node.key().second / pass_count % parts.size()].insert(std::move(node));
+    }
+    std::vector<std::future<void>> results;
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      results.push_back(std::async(index == 0 ? std::launch::deferred : std::launch::async, [&, index] {
+        visit_partition(sources, std::move(parts[index]), filter,
+                        {pass + (index * pass_count), pass_count * parts.size()}, visitors[index]);
+      }));
+    }
+    for (std::future<void>& result : results) result.get();
   }
-  const auto read_partition = [&](std::size_t index) {
-    visit_partition(sources, index == 0 ? std::move(archive) : open_archive(sources), std::move(partitions[index]),
-                    others.expired_keys, filter, {index, count}, visitors[index]);
-  };
-  std::vector<std::future<void>> results;
-  for (std::size_t index = 1; index < count; ++index) {
-    results.push_back(std::async(std::launch::async, read_partition, index));
-  }
-  read_partition(0);
-  for (std::future<void>& result : results) result.get();
+  sources.report_gaps(gaps);
 }
 
 LedgerContents read_stopped_ledgers(LedgerSources sources) {

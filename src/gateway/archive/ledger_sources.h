@@ -1,9 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <span>
 
-#include "gateway/archive/ledger_store.h"
+#include "gateway/archive/ledger_filter.h"
 #include "gateway/archive/sql_connection.h"
 
 namespace vuora {
@@ -12,17 +13,11 @@ struct LedgerSources {
   std::string archive;  // As in LedgerServiceConfig. Empty: no archive is read.
   std::vector<std::filesystem::path> data_directories;
   Duration archive_timeout = 5min;
-  /// If set, log files that ended before this time are skipped, like those that the archive holds.
-  std::optional<WallTime> log_start_time;
-  std::span<const LedgerEntry> peer_entries;                  // From the logs of gateways on other hosts.
   std::function<bool()> is_cancelled = [] { return false; };  // As in SqlOptions.
-  /// Optional. Reads the other gateways as one store.
-  StoreReader read_peers;
-  /// Gets each of StoreReply::gaps. Without it, a gap throws StorageError.
+  /// Gets each thing that the result may lack, as a noun phrase. Without it, a gap throws StorageError.
   std::function<void(const std::string&)> report_gap;
-  /// A log with fewer unarchived bytes is read once and whole, and a larger one in rounds.
-  std::size_t small_log_size = 4'000'000;
 
+  void report_gaps(const std::set<std::string>& gaps) const;
   [[nodiscard]] SqlOptions get_sql_options() const {
     return {.timeout = archive_timeout, .is_cancelled = is_cancelled};
   }
@@ -32,6 +27,9 @@ struct LedgerSources {
 
 /// Throws InputError if there is no source, if one does not exist, or if the only one is a database without a ledger.
 void validate_ledger_sources(const LedgerSources& sources);
+
+/// Returns whether `location` names an SQLite file that does not exist.
+[[nodiscard]] bool is_missing_archive(const std::string& location);
 
 /// Returns a sentence that names each of `gaps`.
 [[nodiscard]] std::string describe_gaps(const std::vector<std::string>& gaps);

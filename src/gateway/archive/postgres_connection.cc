@@ -129,6 +129,7 @@ class PostgresConnection final : public SqlConnection {
 
   [[nodiscard]] const SqlDialect& get_dialect() const override {
     static constexpr SqlDialect kDialect{
+        .begin_snapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY",
         // At a stricter default level, one of two gateways that update the same row would fail.
         .begin_write = "BEGIN ISOLATION LEVEL READ COMMITTED",
         // A gateway that dies silently within a transaction would otherwise keep the row locks that its successor
@@ -146,6 +147,8 @@ class PostgresConnection final : public SqlConnection {
         .table_options = "",
         .least = "LEAST",
         .greatest = "GREATEST",
+        .current_time_ms = "(extract(epoch FROM clock_timestamp()) * 1000)::BIGINT",
+        .skip_locked = "FOR UPDATE SKIP LOCKED",
         .write_stamp = R"(((extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + txid_current() % 4294967296)
             # (SELECT oid::bigint << 31 FROM pg_database WHERE datname = current_database()))",
         .expected_stamp = R"(((extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + xmin::text::bigint)

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "core/ledger/error_tracker.h"
+#include "gateway/archive/minute_tables.h"
+#include "gateway/archive/session_events.h"
 
 namespace vuora {
 namespace {
@@ -12,12 +14,8 @@ namespace {
 /// An endpoint hands over its state file whenever it next starts. A default one expires after 30 days.
 constexpr std::chrono::days kExpiredKeyRetention{400};
 constexpr std::size_t kCopyBatchRowCount = 4'096;
-
-std::string format_record_merge(const SqlDialect& dialect) {
-  return fmt::format(R"(gateway_record = {0}(existing.gateway_record, excluded.gateway_record),
-                        client_record = {0}(existing.client_record, excluded.client_record))",
-                     dialect.greatest);
-}
+/// A batch of a copy ends once its connections span this many minutes, which take about 30 MB.
+constexpr std::chrono::minutes kCopyBatchDuration{32'768};
 
 SqlValues encode_connection_row(const LedgerEntry& latest, Minute first_minute) {
   const ConnectionIdentity& identity = latest.get_identity();
@@ -51,23 +49,11 @@ SqlArchive::SqlArchive(const std::string& location, const SqlOptions& options)
     create_archive_schema(*connection_);
     schema_ = ArchiveSchema::current;
   }
+  if (options.is_writer) create_upload_tables(*connection_);
 }
 
 void SqlArchive::execute_sql(std::string_view sql, const SqlValues& parameters, const SqlRowVisitor& visit_row) {
   connection_->execute_statement(std::string(sql), parameters, visit_row);
-}
-
-void SqlArchive::insert_rows(std::string_view table, std::vector<SqlValues> rows, std::string_view conflict_action,
-                             const SqlRowVisitor& visit_row) {
-  for (std::size_t first_index = 0; first_index < rows.size(); first_index += kMaxRowsPerStatement) {
-    const auto chunk = std::span(rows).subspan(first_index, std::min(kMaxRowsPerStatement, rows.size() - first_index));
-    const std::string placeholders = fmt::format("({})", repeat_list_item("?", chunk.front().size()));
-    SqlValues parameters;
-    for (SqlValues& row : chunk) std::ranges::move(row, std::back_inserter(parameters));
-    execute_sql(fmt::format("INSERT INTO {} AS existing VALUES {} ON CONFLICT {}", table,
-                            repeat_list_item(placeholders, chunk.size()), conflict_action),
-                parameters, visit_row);
-  }
 }
 
 Watermarks SqlArchive::read_watermarks(GatewayId uploader_id) {
@@ -83,12 +69,19 @@ Watermarks SqlArchive::read_watermarks(GatewayId uploader_id) {
 void SqlArchive::write_progress(GatewayId uploader_id, UploadProgress progress) {
   if (is_restricted()) return;
   connection_->begin_write_transaction();
-  insert_rows("ledger_progress", {encode_progress_row(uploader_id, progress)},
+  insert_rows(*connection_, "ledger_progress", {encode_progress_row(uploader_id, progress)},
               format_progress_update(progress.end_minute == Minute{} ? "existing" : "excluded"));
   if (progress.is_stopped) {
     progress.unfinished_digest = compute_unfinished_digest(*connection_, uploader_id, progress.end_minute);
   }
   if (progress.is_stopped || progress.end_minute != Minute{}) write_stop(uploader_id, progress);
+  execute_sql("COMMIT");
+}
+
+void SqlArchive::write_receipt(GatewayId uploader_id, std::uint64_t receipt) {
+  connection_->begin_write_transaction();
+  insert_rows(*connection_, "ledger_receipts", {encode_row(uploader_id, receipt)},
+              "(uploader_id) DO UPDATE SET receipt = excluded.receipt");
   execute_sql("COMMIT");
 }
 
@@ -99,7 +92,7 @@ void SqlArchive::add_copied_progress(GatewayId uploader_id, const UploadProgress
       WHERE (excluded.run_number, excluded.is_stopped, excluded.end_minute) >
             (existing.run_number, existing.is_stopped, existing.end_minute) RETURNING uploader_id)";
   bool is_written = false;
-  insert_rows("ledger_progress", {encode_progress_row(uploader_id, progress)}, conflict_action,
+  insert_rows(*connection_, "ledger_progress", {encode_progress_row(uploader_id, progress)}, conflict_action,
               [&](const SqlRow&) { is_written = true; });
   if (is_written) write_stop(uploader_id, progress);
   execute_sql("COMMIT");
@@ -144,8 +137,7 @@ void SqlArchive::write_dependent_batch(GatewayId uploader_id, const std::vector<
   LedgerContents contents;
   for (const LedgerEntry& entry : entries) contents[entry.get_key()].add_entry(entry);
   connection_->begin_write_transaction();
-  write_connections(contents);
-  write_minutes(uploader_id, contents);
+  write_contents(uploader_id, std::move(contents));
   lock_watermarks(uploader_id, required_sizes);
   for (const auto& [id, watermark] : watermarks) {
     const auto segment_id = static_cast<std::uint64_t>(id.time_since_epoch().count());
@@ -158,7 +150,7 @@ void SqlArchive::write_dependent_batch(GatewayId uploader_id, const std::vector<
   execute_sql("COMMIT");
 }
 
-void SqlArchive::write_connections(const LedgerContents& contents) {
+std::map<ConnectionKey, MinuteRange> SqlArchive::write_connections(const LedgerContents& contents) {
   std::vector<SqlValues> rows;
   for (const auto& [key, history] : contents) {
     rows.push_back(
@@ -178,54 +170,72 @@ void SqlArchive::write_connections(const LedgerContents& contents) {
          first_minute = {1}(existing.first_minute, excluded.first_minute),
          last_minute = {2}(existing.last_minute, excluded.last_minute),
          client_record = {2}(existing.client_record, excluded.client_record)
-         RETURNING last_minute, gateway_record, client_record, account, session_id, connection_id)",
+         RETURNING last_minute, gateway_record, client_record, account, session_id, connection_id, first_minute)",
       has_better_record, dialect.least, dialect.greatest);
   // If only one copy names an account, the other's record may get it, and then needs a new checksum.
   std::vector<SqlValues> merged_rows;
-  insert_rows("ledger_connections", std::move(rows), conflict_action, [&](const SqlRow& row) {
+  std::map<ConnectionKey, MinuteRange> bounds;
+  insert_rows(*connection_, "ledger_connections", std::move(rows), conflict_action, [&](const SqlRow& row) {
     const std::string_view account = view_as_text(row.get_bytes(3));
-    LedgerEntry entry = contents.at({row.get_integer(4), row.get_integer(5)}).get_latest_entry(WallTime::min());
+    const ConnectionKey key = decode_connection_key(row, 4);
+    bounds[key] = {decode_minute(row, 6), decode_minute(row, 0) + 1min};
+    LedgerEntry entry = contents.at(key).get_latest_entry(WallTime::min());
     if (entry.account.empty() == account.empty()) return;
     // A damaged row must not block the upload. It stays, and fails each query that reads it.
     if (ErrorTracker<ArchiveError>().run_attempt([&] { merge_entry(entry, decode_entry(row, account)); })) {
       merged_rows.push_back(encode_connection_row(entry, entry.get_minute()));
     }
   });
-  insert_rows("ledger_connections", std::move(merged_rows), R"((session_id, connection_id) DO UPDATE SET
+  insert_rows(*connection_, "ledger_connections", std::move(merged_rows), R"((session_id, connection_id) DO UPDATE SET
       account = excluded.account, gateway_id = excluded.gateway_id, gateway_record = excluded.gateway_record)");
+  return bounds;
 }
 
-void SqlArchive::write_minutes(std::optional<GatewayId> uploader_id, const LedgerContents& contents) {
-  std::vector<SqlValues> minute_rows;
+void SqlArchive::write_contents(std::optional<GatewayId> uploader_id, LedgerContents contents) {
+  if (contents.empty()) return;
+  std::map<ConnectionKey, MinuteRange> bounds = write_connections(contents);
+  if (uploader_id) write_session_events(*connection_, *uploader_id, contents);
+  // A query of a connection's earlier minutes must find it, also if they are all lost.
+  LedgerContents extended_contents;
+  for (auto& [key, history] : contents) {
+    if (bounds.at(key).start == history.get_entries().begin()->first && history.add_start_entry())
+      extended_contents[key] = history;
+  }
+  for (const auto& [key, range] : write_connections(extended_contents)) bounds[key] = range;
+  MinuteTables(*connection_).write_entries(contents, bounds);
+
   std::vector<SqlValues> upload_rows;
   std::vector<SqlValues> account_rows;
   for (const auto& [key, history] : contents) {
     std::optional<Minute> day;
     const std::string account = history.get_latest_entry().account;
     for (const auto& [minute, entry] : history.get_entries()) {
-      minute_rows.push_back(encode_row(key.first, key.second, minute, entry.gateway, entry.client));
       if (std::exchange(day, floor_to_day(minute)) == floor_to_day(minute)) continue;
       if (uploader_id) upload_rows.push_back(encode_row(*uploader_id, floor_to_day(minute), key.first, key.second));
       account_rows.push_back(encode_row(account, floor_to_day(minute), key.first, key.second));
     }
   }
-  insert_rows("ledger_minutes", std::move(minute_rows),
-              "(session_id, connection_id, minute) DO UPDATE SET " + format_record_merge(connection_->get_dialect()));
-  insert_rows("ledger_uploads", std::move(upload_rows), "DO NOTHING");
-  if (!is_restricted()) insert_rows("ledger_accounts", std::move(account_rows), "DO NOTHING");
+  insert_rows(*connection_, "ledger_uploads", std::move(upload_rows), "DO NOTHING");
+  if (!is_restricted()) insert_rows(*connection_, "ledger_accounts", std::move(account_rows), "DO NOTHING");
 }
 
 std::vector<LedgerEntry> SqlArchive::read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) {
   std::vector<LedgerEntry> entries;
   if (minutes.start >= minutes.end) return entries;
-  execute_sql(R"(SELECT m.minute, m.gateway_record, m.client_record, c.account, c.gateway_record
+  MinutesByConnection connections;
+  execute_sql(R"(SELECT session_id, connection_id, account, gateway_record
                  FROM (SELECT DISTINCT session_id, connection_id FROM ledger_uploads
                        WHERE uploader_id = ? AND day_start_minute >= ? AND day_start_minute < ?) AS u
-                 JOIN ledger_connections AS c USING (session_id, connection_id)
-                 JOIN ledger_minutes AS m USING (session_id, connection_id)
-                 WHERE m.minute >= ? AND m.minute < ?)",
-              encode_row(uploader_id, floor_to_day(minutes.start), minutes.end, minutes.start, minutes.end),
-              [&](const SqlRow& row) { entries.push_back(decode_entry(row, decode_account(row, 3))); });
+                 JOIN ledger_connections USING (session_id, connection_id) WHERE first_minute < ? AND last_minute >= ?)",
+              encode_row(uploader_id, floor_to_day(minutes.start), minutes.end, minutes.end, minutes.start),
+              [&](const SqlRow& row) { connections[decode_connection_key(row, 0)].account = decode_account(row, 2); });
+  MinuteTables(*connection_).read_range(list_keys(connections), minutes, connections);
+  for (const auto& [key, stored] : connections) {
+    if (stored.damaged_row_count > 0) throw ArchiveError(kDamagedRecordMessage);
+    for (const auto& [minute, entry] : stored.history.get_entries()) {
+      if (minutes.contains(minute)) entries.push_back(entry);
+    }
+  }
   return entries;
 }
 
@@ -253,7 +263,7 @@ bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end,
   if (visit_keys) visit_keys(keys);
   connection_->begin_write_transaction();
   for (const auto& [session_id, connection_id] : keys) {
-    for (const char* table : {"ledger_connections", "ledger_minutes"}) {
+    for (const char* table : {"ledger_connections", "ledger_minutes", "ledger_blocks", "ledger_events"}) {
       execute_sql(fmt::format("DELETE FROM {} WHERE session_id = ? AND connection_id = ?", table),
                   encode_row(session_id, connection_id));
     }
@@ -275,7 +285,7 @@ void SqlArchive::insert_expired_keys(std::span<const ConnectionKey> keys, Minute
   if (is_restricted()) return;
   std::vector<SqlValues> rows;
   for (const auto& [session_id, connection_id] : keys) rows.push_back(encode_row(session_id, connection_id, end));
-  insert_rows("ledger_expired", std::move(rows), "DO NOTHING");
+  insert_rows(*connection_, "ledger_expired", std::move(rows), "DO NOTHING");
   execute_sql("DELETE FROM ledger_expired WHERE expiry_minute < ?", encode_row(end - kExpiredKeyRetention));
 }
 
@@ -298,7 +308,7 @@ bool SqlArchive::copy_expired_keys(SqlArchive& source, std::optional<ConnectionK
                      });
   if (rows.empty()) return false;
   connection_->begin_write_transaction();
-  insert_rows("ledger_expired", std::move(rows), "DO NOTHING");
+  insert_rows(*connection_, "ledger_expired", std::move(rows), "DO NOTHING");
   execute_sql("COMMIT");
   last_key = key;
   return true;
@@ -319,53 +329,50 @@ bool SqlArchive::has_expired_keys(SqlArchive& source) {
       });
 }
 
-MinuteRowBatch SqlArchive::read_minute_rows(const std::optional<MinuteRowKey>& last_key) {
-  MinuteRowBatch batch;
-  if (schema_ == ArchiveSchema::absent) return batch;
-  std::size_t row_count = 0;
-  bool lacks_last_minute = false;  // Of the previous row's connection.
-  const auto add_row = [&](const SqlRow& row) {
-    const MinuteRowKey key{row.get_integer(5), row.get_integer(6), row.get_integer(0)};
-    const std::optional<MinuteRowKey> previous_key = batch.last_key ? batch.last_key : last_key;
-    batch.last_key = key;
-    const std::int64_t minute = key[2];
-    const std::int64_t first_minute = row.get_integer(7);
-    const std::int64_t last_minute = row.get_integer(8);
-    if (!previous_key || (*previous_key)[0] != key[0] || (*previous_key)[1] != key[1]) {
-      if (lacks_last_minute || minute > first_minute) ++batch.damaged_row_count;
-    }
-    lacks_last_minute = minute < last_minute;
-    std::string_view account;
-    const bool has_account =
-        row.get_integer(9) != 0 && ErrorTracker<ArchiveError>().run_attempt([&] { account = decode_account(row, 3); });
-    const bool has_entry =
-        first_minute <= minute && minute <= last_minute &&
-        ErrorTracker<ArchiveError>().run_attempt([&] { batch.entries.push_back(decode_entry(row, account)); });
-    if (!has_account || !has_entry) ++batch.damaged_row_count;
-    ++row_count;
+CopiedBatch SqlArchive::read_connections(std::optional<ConnectionKey> last_key) {
+  CopiedBatch batch;
+  SqlValues key_values = last_key ? encode_row(last_key->first, last_key->second) : SqlValues{};
+  std::string condition = last_key ? "(session_id, connection_id) > (?, ?)" : "TRUE";
+  MinutesByConnection connections;
+  execute_sql(connection_->get_dialect().begin_snapshot);  // An upload meanwhile would look like damage.
+  std::chrono::minutes duration{};
+  const auto add_connection = [&](const SqlRow& row) {
+    if (duration >= kCopyBatchDuration) return;
+    StoredMinutes& stored = connections[batch.last_key.emplace(decode_connection_key(row, 0))];
+    stored.bounds = {decode_minute(row, 4), decode_minute(row, 5) + 1min};
+    duration += std::clamp(stored.bounds.end - stored.bounds.start, 1min, kCopyBatchDuration);
+    if (!ErrorTracker<ArchiveError>().run_attempt([&] { stored.account = decode_account(row, 2); }))
+      ++stored.damaged_row_count;
   };
-  // The bound on `c` keeps a merge join from starting at the first connection.
-  execute_sql(
-      fmt::format(R"(SELECT m.minute, m.gateway_record, m.client_record, COALESCE(c.account, ''),
-                            COALESCE(c.gateway_record, ''), m.session_id, m.connection_id,
-                            COALESCE(c.first_minute, m.minute), COALESCE(c.last_minute, m.minute),
-                            CAST(CASE WHEN c.account IS NULL THEN 0 ELSE 1 END AS BIGINT)
-                     FROM ledger_minutes AS m LEFT JOIN ledger_connections AS c
-                       ON c.session_id = m.session_id AND c.connection_id = m.connection_id {}
-                     ORDER BY m.session_id, m.connection_id, m.minute LIMIT {})",
-                  last_key ? "AND c.session_id >= ? WHERE (m.session_id, m.connection_id, m.minute) > (?, ?, ?)" : "",
-                  kCopyBatchRowCount),
-      last_key ? SqlValues{(*last_key)[0], (*last_key)[0], (*last_key)[1], (*last_key)[2]} : SqlValues{}, add_row);
-  if (lacks_last_minute && row_count < kCopyBatchRowCount) ++batch.damaged_row_count;
+  execute_sql(fmt::format(R"(SELECT session_id, connection_id, account, gateway_record, first_minute, last_minute
+                             FROM ledger_connections WHERE {} ORDER BY session_id, connection_id LIMIT 512)",
+                          condition),
+              key_values, add_connection);
+  // A range of keys also has the minutes whose connection's row is lost.
+  if (batch.last_key) {
+    condition += " AND (session_id, connection_id) <= (?, ?)";
+    std::ranges::move(encode_row(batch.last_key->first, batch.last_key->second), std::back_inserter(key_values));
+  }
+  MinuteTables(*connection_)
+      .read_all_rows(
+          [&](std::string_view columns, std::string_view table, const SqlRowVisitor& visit_row) {
+            execute_sql(fmt::format("SELECT {} FROM {} WHERE {}", columns, table, condition), key_values, visit_row);
+          },
+          connections);
+  execute_sql("COMMIT");
+  for (auto& [key, stored] : connections) {
+    const std::map<Minute, LedgerEntry>& entries = stored.history.get_entries();
+    const bool has_bounds =
+        !entries.empty() && stored.bounds == MinuteRange{entries.begin()->first, entries.rbegin()->first + 1min};
+    batch.damaged_row_count += stored.damaged_row_count > 0 || has_bounds ? stored.damaged_row_count : 1;
+    if (!entries.empty()) batch.contents[key] = std::move(stored.history);
+  }
   return batch;
 }
 
-void SqlArchive::write_copied_entries(const std::vector<LedgerEntry>& entries) {
-  LedgerContents contents;
-  for (const LedgerEntry& entry : entries) contents[entry.get_key()].add_entry(entry);
+void SqlArchive::write_copied_connections(LedgerContents contents) {
   connection_->begin_write_transaction();
-  write_connections(contents);
-  write_minutes(std::nullopt, contents);
+  write_contents(std::nullopt, std::move(contents));
   execute_sql("COMMIT");
 }
 
@@ -373,7 +380,7 @@ void SqlArchive::copy_uploads(SqlArchive& source) {
   std::vector<SqlValues> rows;
   const auto write_rows = [&] {
     connection_->begin_write_transaction();
-    insert_rows("ledger_uploads", std::exchange(rows, {}), "DO NOTHING");
+    insert_rows(*connection_, "ledger_uploads", std::exchange(rows, {}), "DO NOTHING");
     execute_sql("COMMIT");
   };
   source.execute_sql(
@@ -399,7 +406,7 @@ void SqlArchive::write_markers(const HistoryMarkers& markers) {
   std::vector<SqlValues> rows;
   for (const auto& [marker_id, minute] : markers) rows.push_back(encode_row(marker_id, minute));
   connection_->begin_write_transaction();
-  insert_rows("ledger_markers", std::move(rows),
+  insert_rows(*connection_, "ledger_markers", std::move(rows),
               fmt::format("(marker_id) DO UPDATE SET minute = {}(existing.minute, excluded.minute)",
                           connection_->get_dialect().greatest));
   execute_sql("COMMIT");

@@ -10,13 +10,10 @@ struct SegmentRange {
   SegmentId newest_id;
 };
 
-/// The primary key of `ledger_minutes`.
-using MinuteRowKey = std::array<std::int64_t, 3>;
-
-struct MinuteRowBatch {
-  std::vector<LedgerEntry> entries;
+struct CopiedBatch {
+  LedgerContents contents;
   std::size_t damaged_row_count = 0;
-  std::optional<MinuteRowKey> last_key;  // Unset if there were no rows.
+  std::optional<ConnectionKey> last_key;  // Unset if no batch follows.
 };
 
 /// The minute of each marker id. See archive_list.h.
@@ -44,6 +41,8 @@ class SqlArchive final : public Archive {
   [[nodiscard]] ProgressByGateway read_progress() { return read_upload_progress(*connection_, schema_); }
   /// The default `progress.end_minute` keeps the previous one.
   void write_progress(GatewayId uploader_id, UploadProgress progress);
+  /// Records that the archive has all that the gateway held when it drew `receipt`.
+  void write_receipt(GatewayId uploader_id, std::uint64_t receipt);
   /// Adds the progress that another archive had before all of its rows were copied, unless this one's is later.
   void add_copied_progress(GatewayId uploader_id, const UploadProgress& progress);
 
@@ -59,10 +58,10 @@ class SqlArchive final : public Archive {
   /// Returns whether this archive has the newest expired key of `source`, and the one that a copy ends with.
   [[nodiscard]] bool has_expired_keys(SqlArchive& source);
 
-  /// Returns a batch of the rows that follow `last_key`. An entry whose connection's row is damaged has no account.
-  [[nodiscard]] MinuteRowBatch read_minute_rows(const std::optional<MinuteRowKey>& last_key);
-  /// Writes entries of another archive, whose uploaders copy_uploads then adds.
-  void write_copied_entries(const std::vector<LedgerEntry>& entries);
+  /// Returns a batch of the connections that follow `last_key`. One whose own row is damaged has no account.
+  [[nodiscard]] CopiedBatch read_connections(std::optional<ConnectionKey> last_key);
+  /// Writes connections of another archive, whose uploaders copy_uploads then adds.
+  void write_copied_connections(LedgerContents contents);
   void copy_uploads(SqlArchive& source);
 
   [[nodiscard]] HistoryMarkers read_markers();
@@ -71,17 +70,15 @@ class SqlArchive final : public Archive {
 
  private:
   void execute_sql(std::string_view sql, const SqlValues& parameters = {}, const SqlRowVisitor& visit_row = {});
-  /// `visit_row` gets the rows of a RETURNING clause in `conflict_action`.
-  void insert_rows(std::string_view table, std::vector<SqlValues> rows, std::string_view conflict_action,
-                   const SqlRowVisitor& visit_row = {});
   /// Locks the watermarks until the transaction ends. Throws ArchiveError if one is smaller than required.
   void lock_watermarks(GatewayId uploader_id, const WatermarkSizes& required_sizes);
   [[nodiscard]] std::vector<ConnectionKey> find_ended_connections(Minute end);
   /// Stores what read_upload_progress compares with the watermarks.
   void write_stop(GatewayId uploader_id, const UploadProgress& progress);
   void insert_expired_keys(std::span<const ConnectionKey> keys, Minute end);
-  void write_connections(const LedgerContents& contents);
-  void write_minutes(std::optional<GatewayId> uploader_id, const LedgerContents& contents);
+  /// Returns the minutes that each connection then spans.
+  std::map<ConnectionKey, MinuteRange> write_connections(const LedgerContents& contents);
+  void write_contents(std::optional<GatewayId> uploader_id, LedgerContents contents);
 
   std::unique_ptr<SqlConnection> connection_;
   ArchiveSchema schema_;

@@ -25,11 +25,12 @@ using SqlRowVisitor = std::function<void(const SqlRow&)>;
 
 /// The SQL that differs between the databases.
 struct SqlDialect {
+  std::string_view begin_snapshot;
   std::string_view begin_write;
   /// Expressions that configure the transaction that evaluates them. Every write needs them, because a pooler such as
   /// PgBouncer runs each transaction on any of its connections.
   std::string_view write_settings;
-  std::string_view lock_schema;  // Serializes schema creation within a write transaction.
+  std::string_view lock_schema;  // Serializes the write transactions that evaluate it.
   /// Returns the name of each table, whether this role may insert into it, and whether it may create tables.
   std::string_view list_tables;
   std::string_view match_connections;  // A condition on ledger_connections that is equivalent to the one in `{}`.
@@ -37,6 +38,8 @@ struct SqlDialect {
   std::string_view table_options;
   std::string_view least;
   std::string_view greatest;
+  std::string_view current_time_ms;  // A BIGINT expression.
+  std::string_view skip_locked;      // Ends a SELECT that locks its rows, and omits those that are locked.
   /// BIGINT expressions, for a write and for a read of a row. With PostgreSQL, they are equal only until the server
   /// restarts or the row or its database is copied, one of which every restore does.
   std::string_view write_stamp = "0";

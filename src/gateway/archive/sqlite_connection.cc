@@ -59,6 +59,7 @@ class SqliteConnection final : public SqlConnection {
 
   [[nodiscard]] const SqlDialect& get_dialect() const override {
     static constexpr SqlDialect kDialect{
+        .begin_snapshot = "BEGIN",
         .begin_write = "BEGIN IMMEDIATE",
         .write_settings = "1",
         .lock_schema = "SELECT 1",
@@ -68,7 +69,8 @@ class SqliteConnection final : public SqlConnection {
             "(session_id, connection_id) IN (SELECT session_id, connection_id FROM ledger_connections WHERE {})",
         .table_options = "WITHOUT ROWID",
         .least = "MIN",
-        .greatest = "MAX"};
+        .greatest = "MAX",
+        .current_time_ms = "CAST((julianday('now') - 2440587.5) * 86400000 AS BIGINT)"};
     return kDialect;
   }
 

@@ -1,16 +1,15 @@
 #pragma once
 
-#include <mutex>
-
 #include "core/ledger/ledger_health.h"
 #include "core/ledger/log_storage.h"
 #include "gateway/archive/archive_list.h"
-#include "gateway/archive/ledger_store.h"
+#include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/shared_archive.h"
 
 namespace vuora {
 
-/// Records in the archive how much of a gateway's ledger it holds, for the queries that cannot reach the gateway.
+/// Records in the archive how much of a gateway's ledger it holds, so that a query of those minutes need not ask the
+/// gateway.
 class UploadProgressWriter {
  public:
   UploadProgressWriter(GatewayRun run, const LogStorage& storage, SharedArchive& archive, ArchiveList& archive_list)
@@ -23,8 +22,6 @@ class UploadProgressWriter {
   /// The gateway queues no more entries before `current_minute`, or none at all if it `is_stopping`. `health` was read
   /// after that became true. Returns the delay until the next call.
   Duration write_progress(Minute current_minute, const LedgerHealth& health, bool is_stopping);
-  /// Returns the identity that the archive had at the last write, or an empty string. Thread-safe.
-  [[nodiscard]] std::string get_archive_identity() const;
 
  private:
   GatewayId gateway_id_;
@@ -33,8 +30,6 @@ class UploadProgressWriter {
   SharedArchive& archive_;
   ArchiveList& archive_list_;
   bool has_written_ = false;
-  mutable std::mutex identity_mutex_;
-  std::string archive_identity_;
 };
 
 }  // namespace vuora

@@ -49,7 +49,7 @@ TEST_P(FleetFixtureTest, StateFilesHoldEachKindOfRecord) {
   EXPECT_EQ(kinds.size(), std::variant_size_v<EndpointRecord>);
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, FleetFixtureTest, testing::Values("0.1.0", "0.2.0", "0.3.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, FleetFixtureTest, testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0"));
 
 }  // namespace
 }  // namespace vuora

@@ -112,5 +112,37 @@ TEST(ConnectionHistoryTest, LossAtTheEndOfAConnectionHasACause) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(totals.dropped[DropCause::unknown], Traffic{}), "unknown");
 }
 
+/// Returns the lost minutes around the end of minute 0 or 1, counted from kFirstMinute.
+std::string describe_lost_minutes(RecordOrigin first_origin, CopyTiming timing, RecordOrigin origin, int minute,
+                                  std::uint32_t active_seconds) {
+  ConnectionHistory history;
+  LedgerEntry first = make_entry(make_gateway_record(10), first_origin);
+  first.gateway.value().timing = {timing};
+  history.add_entry(first);
+  GatewayRecord record = make_gateway_record(20);
+  record.bottleneck_seconds[Bottleneck::none] = active_seconds;
+  history.add_entry(make_entry(record, origin, kFirstMinute + (minute * 1min)));
+  std::string text;
+  for (const int boundary : {1, 2})
+    text += history.find_lost_minutes(kFirstMinute + (boundary * 1min)) ? "lost;" : "whole;";
+  return text;
+}
+
+TEST(ConnectionHistoryTest, MinutesAreLostIfTrafficMayHaveCrossedTheBoundary) {
+  using enum RecordOrigin;
+  using enum CopyTiming;
+  EXPECT_EQ(describe_lost_minutes(live, minute_end, handover, 3, 100), "whole;lost;");
+  EXPECT_EQ(describe_lost_minutes(live, unknown, interrupted, 3, 100), "whole;lost;");
+  EXPECT_EQ(describe_lost_minutes(live, within_minute, handover, 1, 30), "lost;whole;");
+  EXPECT_EQ(describe_lost_minutes(live, minute_end, final, 3, 170), "whole;lost;");
+  EXPECT_EQ(describe_lost_minutes(live, minute_end, live, 3, 180), "whole;lost;");
+}
+
+TEST(ConnectionHistoryTest, NeitherAPauseNorALateTailLosesMinutes) {
+  using enum RecordOrigin;
+  EXPECT_EQ(describe_lost_minutes(live, CopyTiming::minute_end, final, 3, 20), "whole;whole;");
+  EXPECT_EQ(describe_lost_minutes(interrupted, CopyTiming::within_minute, handover, 3, 0), "whole;whole;");
+}
+
 }  // namespace
 }  // namespace vuora

@@ -226,5 +226,13 @@ TEST_F(LedgerTest, ReaderFindsARecordThatLeftItsSlotAfterTheWatermarksWereRead) 
   EXPECT_EQ(entries, std::vector{make_entry(make_closed_record(100), RecordOrigin::final)});
 }
 
+TEST_F(LedgerTest, ActivationOfAStandbyReachesTheArchiveWithinSeconds) {
+  const auto slot = ledger_->get_sink().open_slot({.connection_id = 1}, "acme");
+  advance_time(25s);
+  slot->write_gateway_record(make_gateway_record(1, {}, {.connection_id = 1, .epoch = 2}));
+  advance_time(3s);
+  EXPECT_EQ(archive_.get_contents().begin()->second.get_latest_entry().get_identity().epoch, 2);
+}
+
 }  // namespace
 }  // namespace vuora

@@ -42,7 +42,7 @@ TEST_F(PeerChannelTest, RefusesACallForAnotherGateway) {
     ++call_count;
     return PeerReply{};
   });
-  for (const PeerRequest& request : std::vector<PeerRequest>{PolicyCall{}, GatewayRequest{}, LedgerRequest{}}) {
+  for (const PeerRequest& request : std::vector<PeerRequest>{PolicyCall{}, GatewayRequest{}, UploadRequest{}}) {
     expect_wrong_callee(server.get_address(), request);
   }
   EXPECT_EQ(call_count, 0);

@@ -228,12 +228,12 @@ TEST_F(PolicyStoreTest, RevocationOutlastsARefusedTokenFromAFastClock) {
   const WallTime now = get_wall_time();
   store->get_table().apply_changes({PolicyEntry{PolicyKind::session_revocation, 7, now.time_since_epoch().count()}});
   std::ignore = store->check_claims(claims);
-  EXPECT_THAT(store->take_extended_revocations(), testing::IsEmpty());
+  EXPECT_THAT(store->take_observed_entries(), testing::IsEmpty());
   claims.issue_time = now + 96h;
   claims.expiry_time = now + 108h;
   std::ignore = store->check_claims(claims);
   store->get_table().apply_changes(
-      {PolicyImport{store->take_extended_revocations()}, ClockTick{100h, (now + 100h).time_since_epoch().count()}});
+      {PolicyImport{store->take_observed_entries()}, ClockTick{100h, (now + 100h).time_since_epoch().count()}});
   EXPECT_EQ(store->check_claims(claims).refusal, CloseReason::session_revoked);
 }
 

@@ -4,7 +4,6 @@
 
 #include "core/ledger/history_log.h"
 #include "core/ledger/test_records.h"
-#include "gateway/archive/archive_reader.h"
 #include "gateway/archive/file_storage.h"
 #include "gateway/archive/ledger_sources.h"
 #include "gateway/archive/test_postgres.h"
@@ -21,7 +20,7 @@ class ArchiveCopyTest : public testing::Test {
     for (int index = 0; index < 4'500; ++index) {
       const ConnectionIdentity identity{.connection_id = 1, .session_id = static_cast<SessionId>((index % 5) - 2)};
       entries.push_back(
-          make_entry(make_gateway_record(index, {}, identity), RecordOrigin::live, kFirstMinute + (index * 1min)));
+          make_entry(make_gateway_record(index, {}, identity), RecordOrigin::live, kFirstMinute + (index * 3min)));
     }
     start_gateway(1, source_);
     upload_entries(1, source_, entries);
@@ -91,7 +90,7 @@ TEST_F(ArchiveCopyTest, QueriesFailFromTheChangeUntilACopyThatFollowsTheMove) {
     start_gateway(1, target_);
     expect_whole_history(target_);
   }
-  EXPECT_EQ(SqlArchive(target_, {}).read_uploaded_entries(1, {kFirstMinute, kFirstMinute + 2min}).size(), 3);
+  EXPECT_EQ(SqlArchive(target_, {}).read_uploaded_entries(1, {kFirstMinute, kFirstMinute + 4min}).size(), 3);
 }
 
 TEST_F(ArchiveCopyTest, CopiesToAndFromPostgres) {
@@ -187,7 +186,7 @@ TEST_F(ArchiveCopyTest, LogOfARelease020NamesAnArchiveThatLacksItsUploads) {
 
 TEST_F(ArchiveCopyTest, CopiesTheRowsBesideADamagedOne) {
   open_sql_connection(source_, {})
-      ->execute_statement("UPDATE ledger_minutes SET gateway_record = x'01' WHERE minute = ?", encode_row(kFirstMinute),
+      ->execute_statement("UPDATE ledger_blocks SET content = x'01' WHERE first_minute = ?", encode_row(kFirstMinute),
                           {});
   start_gateway(1, target_);
   expect_copy_error(source_, target_, "1 rows");
@@ -199,15 +198,16 @@ TEST_F(ArchiveCopyTest, ReportsADamagedAccountKeyOrMinute) {
   SqlArchive(third_, {.is_writer = true})
       .write_batch(1,
                    {make_entry(make_gateway_record(1), RecordOrigin::live, kFirstMinute),
-                    make_entry(make_closed_record(2), RecordOrigin::final, kFirstMinute + 2min)},
+                    make_entry(make_closed_record(2), RecordOrigin::final, kFirstMinute + 12min)},
                    {});
   const std::string content = read_file(third_);
   for (const char* sql :
        {"UPDATE ledger_connections SET account = 'acmd'",
         "UPDATE ledger_connections SET connection_id = connection_id + 1",
-        "UPDATE ledger_minutes SET minute = minute + 64 WHERE minute > (SELECT first_minute FROM ledger_connections)",
-        "UPDATE ledger_minutes SET minute = minute - 1 WHERE minute > (SELECT first_minute FROM ledger_connections)",
-        "UPDATE ledger_minutes SET minute = minute + 1 WHERE minute < (SELECT last_minute FROM ledger_connections)"}) {
+        "UPDATE ledger_connections SET last_minute = last_minute + 1",
+        "UPDATE ledger_blocks SET start_minute = start_minute + 1 WHERE start_minute = first_minute",
+        "DELETE FROM ledger_blocks WHERE start_minute = first_minute",
+        "DELETE FROM ledger_blocks WHERE start_minute < first_minute"}) {
     SCOPED_TRACE(sql);
     write_file_atomically(third_, content);
     open_sql_connection(third_, {})->execute_statement(sql, {}, {});
@@ -236,7 +236,7 @@ TEST_F(ArchiveCopyTest, CoversOnlyTheGatewaysThatHaveNotRunSinceTheirStop) {
   SqlArchive(target_, {.is_writer = true}).write_progress(4, {.run_number = 8});
   copy_archive(source_, target_, kFirstMinute + 1h);
   for (const GatewayId id : {2, 3, 4})
-    EXPECT_EQ(ArchiveReader(target_, {}).covers_gateway(id, {}, 7, kFirstMinute), id == 2) << id;
+    EXPECT_EQ(ArchiveCoverage(target_, {}, kFirstMinute).covers_gateway(id, Minute::max(), 7), id == 2) << id;
 }
 
 }  // namespace

@@ -242,24 +242,37 @@ TEST_F(LedgerServiceTest, ParallelReadOfTheLogFindsEachMinuteOnce) {
   EXPECT_EQ(entries, expected_entries);
 }
 
-TEST_F(LedgerServiceTest, LockedArchiveStallsNeitherTheLogNorSessionHistory) {
+TEST_F(LedgerServiceTest, LockedArchiveFailsAnUploadOnRequestButDoesNotStallTheLog) {
   const auto blocker = open_sql_connection(config_.archive, {.is_writer = true});
   blocker->execute_statement("BEGIN EXCLUSIVE", {}, {});
   LedgerService service(config_);
   const auto slot = service.get_sink().open_slot(kIdentity, "acme");
   slot->write_gateway_record(make_gateway_record(10, make_counters(8, 7)));
-
-  LedgerTotals history_totals;
-  const SessionHistory history = service.read_session_history(kIdentity.session_id, get_wall_time() - 1h);
-  for (const auto& [minute, totals] : history.minutes) history_totals += totals;
-  EXPECT_FALSE(history.archive_error.empty());
-  EXPECT_EQ(history_totals.in_flight, make_traffic(2));
-  EXPECT_EQ(history_totals, service.get_totals());
+  EXPECT_THROW(std::ignore = service.upload_entries(kIdentity.session_id, 100ms), std::runtime_error);
 
   const ClientRecord record = make_client_record(10, 9);
   const std::uint64_t ticket = service.get_sink().store_handover({}, {&record, 1}, "acme").value();
   EXPECT_TRUE(wait_until([&] { return service.get_sink().is_durable(ticket); }));
   blocker->execute_statement("COMMIT", {}, {});
+}
+
+TEST_F(LedgerServiceTest, UploadOnRequestHasTheCurrentCountsAndRefillsAWipedArchive) {
+  LedgerService service(config_);
+  add_closed_connection(service, 10);
+  ++identity_.connection_id;
+  const auto slot = service.get_sink().open_slot(identity_, "acme");
+  for (const std::int64_t sent_count : {5, 7}) {
+    slot->write_gateway_record(make_gateway_record(sent_count, {}, identity_));
+    const std::uint64_t receipt = service.upload_entries({}, 1min);
+    EXPECT_TRUE(ArchiveCoverage(config_.archive, {}, {}).has_receipt(1, receipt));
+    EXPECT_EQ(read_archive_totals().sent, make_traffic(10 + sent_count));
+    ASSERT_TRUE(wait_until([&] { return service.get_health().used_slot_count == 1; }));
+    const auto writer = open_sql_connection(config_.archive, {.is_writer = true});
+    writer->begin_write_transaction();
+    for (const std::string table : {"connections", "blocks", "watermarks", "receipts"})
+      writer->execute_statement("DELETE FROM ledger_" + table, {}, {});
+    writer->execute_statement("COMMIT", {}, {});
+  }
 }
 
 TEST_F(LedgerServiceTest, RecordsReachPostgresAfterItsRestartWhileTheLogDirectoryIsGone) {

@@ -10,6 +10,7 @@
 #include "core/ledger/memory_archive.h"
 #include "core/ledger/random_entries.h"
 #include "gateway/archive/ledger_query.h"
+#include "gateway/archive/session_events.h"
 #include "gateway/archive/test_postgres.h"
 #include "platform/io/file.h"
 
@@ -18,6 +19,24 @@ namespace {
 
 using testing::HasSubstr;
 using testing::ThrowsMessage;
+
+/// Returns an entry for each minute. The loss rises, and at times falls by a little or to 0, as late reports cause it to.
+std::vector<LedgerEntry> draw_lossy_entries(std::uint64_t seed, int minute_count, const ConnectionIdentity& identity) {
+  std::mt19937_64 random(seed);
+  std::vector<LedgerEntry> entries;
+  std::int64_t lost_count = 0;
+  for (std::int64_t count = 1; count <= minute_count; ++count) {
+    const auto change = static_cast<std::int64_t>(random() % 6) - 2;
+    lost_count = random() % 40 == 0 ? 0 : std::max<std::int64_t>(lost_count + change, 0);
+    const ReceiveCounters counters = make_counters(count * 100, (count * 100) - lost_count);
+    entries.push_back(make_entry(make_gateway_record(count * 100, counters, identity), RecordOrigin::live,
+                                 kFirstMinute + ((count - 1) * 1min)));
+    entries.back().client = {.identity = identity,
+                             .version = static_cast<std::uint64_t>(count),
+                             .shown_frame_count = static_cast<std::uint64_t>(count)};
+  }
+  return entries;
+}
 
 class SqlArchiveTest : public testing::TestWithParam<std::string> {
  protected:
@@ -49,10 +68,15 @@ class SqlArchiveTest : public testing::TestWithParam<std::string> {
     connect_writer().write_batch(identity.gateway_id, entries, {});
   }
 
+  /// Random entries have lost minutes.
+  [[nodiscard]] LedgerSources get_sources() const {
+    return {.archive = location_, .report_gap = [](const std::string&) {}};
+  }
+
   [[nodiscard]] LedgerTotals query_totals(const LedgerFilter& filter,
                                           const std::set<GroupColumn>& group_by = {}) const {
     LedgerTotals sum;
-    for (const auto& [key, totals] : run_ledger_query({{location_}, filter, group_by})) sum += totals;
+    for (const auto& [key, totals] : run_ledger_query({get_sources(), filter, group_by})) sum += totals;
     return sum;
   }
 
@@ -81,8 +105,15 @@ TEST_P(SqlArchiveTest, ConcurrentGatewaysMergeAsTheInMemoryModelDoes) {
   for (std::future<void>& upload : uploads) upload.get();
 
   const MinuteRange minutes{kFirstMinute + 2min, kFirstMinute + 8min};
-  EXPECT_THAT(connect_writer().read_uploaded_entries(3, minutes),
-              testing::UnorderedElementsAreArray(model.read_uploaded_entries(3, minutes)));
+  // The archive merges each entry with the connection's earlier ones.
+  std::vector<LedgerEntry> expected_entries;
+  for (const LedgerEntry& entry : model.read_uploaded_entries(3, minutes)) {
+    LedgerEntry& expected = expected_entries.emplace_back(entry);
+    for (const auto& [minute, earlier] : model.get_contents().at(entry.get_key()).get_entries()) {
+      if (minute < entry.get_minute()) merge_entry(expected, earlier);
+    }
+  }
+  EXPECT_THAT(connect_writer().read_uploaded_entries(3, minutes), testing::UnorderedElementsAreArray(expected_entries));
   EXPECT_TRUE(connect_writer().read_uploaded_entries(9, minutes).empty());
   EXPECT_EQ(sum_contents(read_stopped_ledgers({location_})), sum_contents(model.get_contents()));
 }
@@ -157,14 +188,13 @@ TEST_P(SqlArchiveTest, HandoverWithoutAnAccountKeepsThatOfItsConnection) {
 
 TEST_P(SqlArchiveTest, ChangedMinuteIsDetected) {
   write_connection(kIdentity, "acme");
-  const auto minute = (kFirstMinute + 4min).time_since_epoch().count();
   for (const char* sql : {"UPDATE ledger_connections SET first_minute = first_minute + {0}",
                           "UPDATE ledger_connections SET last_minute = last_minute + {0}",
-                          "UPDATE ledger_minutes SET minute = minute + {0} WHERE minute % 64 = {1} % 64"}) {
+                          "UPDATE ledger_blocks SET start_minute = start_minute + {0}"}) {
     for (const int offset : {-64, 64}) {
-      execute_sql(fmt::format(fmt::runtime(sql), offset, minute));
+      execute_sql(fmt::format(fmt::runtime(sql), offset));
       EXPECT_THROW(std::ignore = query_totals({}, {GroupColumn::minute}), ArchiveError) << sql;
-      execute_sql(fmt::format(fmt::runtime(sql), -offset, minute));
+      execute_sql(fmt::format(fmt::runtime(sql), -offset));
       EXPECT_EQ(query_totals({}, {GroupColumn::minute}).sent, make_traffic(1'000));
     }
   }
@@ -173,9 +203,9 @@ TEST_P(SqlArchiveTest, ChangedMinuteIsDetected) {
 TEST_P(SqlArchiveTest, DownloadsDetectAChangedAccount) {
   write_connection(kIdentity, "acme");
   execute_sql("UPDATE ledger_connections SET account = 'acmd'");
-  const MinuteRowBatch batch = connect_writer().read_minute_rows({});
+  const CopiedBatch batch = connect_writer().read_connections({});
   EXPECT_GT(batch.damaged_row_count, 0);
-  for (const LedgerEntry& entry : batch.entries) EXPECT_EQ(entry.account, "");
+  EXPECT_EQ(batch.contents.begin()->second.get_latest_entry().account, "");
   EXPECT_THROW(std::ignore = connect_writer().read_uploaded_entries(1, {kFirstMinute, kFirstMinute + 1h}),
                ArchiveError);
 }
@@ -191,13 +221,89 @@ TEST_P(SqlArchiveTest, RangeDetectsABoundThatHasMovedIntoIt) {
   }
 }
 
-// The connection then equals one that has no entry in that minute.
-TEST_P(SqlArchiveTest, KnownBugInnerMinuteWithAChangedKeyCountsInTheNextMinute) {
-  write_connection(kIdentity, "acme");
-  execute_sql(fmt::format("UPDATE ledger_minutes SET session_id = session_id + 1 WHERE minute = {}",
-                          (kFirstMinute + 4min).time_since_epoch().count()));
+// The connection then equals one whose entries of those minutes were lost.
+TEST_P(SqlArchiveTest, KnownBugInnerBlockWithAChangedKeyCountsInTheNextMinute) {
+  connect_writer().write_batch(1, draw_lossy_entries(1, 30, kIdentity), {});
+  execute_sql(fmt::format("UPDATE ledger_blocks SET session_id = session_id + 1 WHERE start_minute = {}",
+                          (kFirstMinute + 10min).time_since_epoch().count()));
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = query_totals({}, {GroupColumn::minute}), ArchiveError),
                           "throws nothing");
+}
+
+TEST_P(SqlArchiveTest, DamagedBlockFailsItsQueriesAndBlocksNoUpload) {
+  const std::vector<LedgerEntry> entries = draw_lossy_entries(1, 30, kIdentity);
+  connect_writer().write_batch(1, {entries.begin(), entries.begin() + 5}, {});
+  execute_sql("UPDATE ledger_blocks SET content = substr(content, 2)");
+  connect_writer().write_batch(1, {entries.begin() + 5, entries.end()}, {});
+  EXPECT_THROW(std::ignore = query_totals({.minutes = {kFirstMinute + 3min}}), ArchiveError);
+  EXPECT_EQ(query_totals({.minutes = {kFirstMinute + 21min}}).shown_frame_count, 9);
+}
+
+TEST_P(SqlArchiveTest, RangesAcrossBlocksAgreeWithTheHistoryInAnyOrderOfUploads) {
+  std::mt19937_64 random(1);
+  LedgerContents model;
+  std::array<std::vector<LedgerEntry>, 8> batches;
+  for (ConnectionId id = 0; id < 48; ++id) {
+    const std::vector<LedgerEntry> entries = draw_lossy_entries(id, 70, {.connection_id = id, .epoch = 1});
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      LedgerEntry entry = entries[index];
+      if (id % 3 == 0 && random() % 20 == 0) entry.time = kFirstMinute + std::chrono::minutes{random() % 70};
+      if (id % 5 == 0 && index / 10 == id % 7) continue;
+      model[entry.get_key()].add_entry(entry);
+      const std::array batch_indexes{index / 9, 7 - (index / 9), random() % 8, (index / 9 * 5) % 8};
+      batches.at(batch_indexes.at(id % 4)).push_back(entry);
+    }
+  }
+  for (const std::vector<LedgerEntry>& batch : batches) connect_writer().write_batch(1, batch, {});
+  for (int index = 0; index < 24; ++index) {
+    const Minute start = kFirstMinute + (index * 3min);
+    const MinuteRange range{start, start + std::chrono::minutes{1 + (random() % 40)}};
+    LedgerTotals expected_totals;
+    for (const auto& [key, history] : model) {
+      for (const auto& [minute, totals] : history.compute_minute_totals({}))
+        expected_totals += range.contains(minute) ? totals : LedgerTotals{};
+    }
+    const auto group_by = index % 4 == 0 ? std::set{GroupColumn::minute} : std::set<GroupColumn>{};
+    ASSERT_TRUE(query_totals({.minutes = range}, group_by) == expected_totals) << index;
+  }
+}
+
+TEST_P(SqlArchiveTest, RowsOfAnEarlierReleaseAreReadAndThenConvertedByAnUpload) {
+  const std::vector<LedgerEntry> entries = draw_lossy_entries(1, 35, kIdentity);
+  connect_writer().write_batch(1, entries, {});
+  const LedgerGroups expected_minutes = run_ledger_query({get_sources(), {}, {GroupColumn::minute}});
+  const LedgerFilter filter{.minutes = {kFirstMinute + 12min, kFirstMinute + 25min}};
+  const LedgerTotals expected_totals = query_totals(filter);
+  execute_sql("DROP TABLE ledger_blocks");
+  std::vector<SqlValues> rows;
+  for (const LedgerEntry& entry : entries)
+    rows.push_back(encode_row(kIdentity.session_id, kIdentity.connection_id, entry.get_minute(), entry.gateway, entry.client));
+  insert_rows(*open_sql_connection(location_, {}), "ledger_minutes", rows, "DO NOTHING");
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(run_ledger_query({get_sources(), {}, {GroupColumn::minute}}), expected_minutes);
+    EXPECT_EQ(query_totals(filter), expected_totals);
+    EXPECT_EQ(connect_writer().read_uploaded_entries(1, filter.minutes).size(), 13);
+    connect_writer().write_batch(1, {entries.back()}, {});
+  }
+  open_sql_connection(location_, {})->execute_statement("SELECT 1 FROM ledger_minutes", {}, [](const SqlRow&) {
+    ADD_FAILURE() << "ledger_minutes has a row";
+  });
+}
+
+TEST_P(SqlArchiveTest, PagesHaveEachGroupOnce) {
+  for (SessionId id = 0; id < 5; ++id) write_connection({.connection_id = id, .session_id = id}, "acme");
+  LedgerQuery query{get_sources(), {}, {GroupColumn::session, GroupColumn::minute}};
+  const LedgerGroups expected_groups = run_ledger_query(query);
+  query.max_group_count = 13;
+  query.is_paged = true;
+  LedgerGroups groups;
+  for (const std::size_t expected_size : {13, 13, 13, 11}) {
+    LedgerGroups page = run_ledger_query(query);
+    ASSERT_EQ(page.size(), expected_size);
+    query.last_key = page.rbegin()->first;
+    groups.merge(page);
+  }
+  EXPECT_EQ(groups, expected_groups);
 }
 
 TEST_P(SqlArchiveTest, FilterDetectsARowWithAChangedAccount) {
@@ -283,10 +389,10 @@ TEST_P(SqlArchiveTest, ParallelVisitorsSeeEachConnectionOnce) {
     const ConnectionIdentity identity{static_cast<ConnectionId>(id), 7, 1, 1};
     entries.push_back(make_entry(make_gateway_record(10, make_counters(10, 10), identity), RecordOrigin::final));
   }
-  connect_writer().write_batch(1, {entries.begin(), entries.end() - 3}, {});
+  connect_writer().write_batch(1, entries, {});
   std::atomic<std::size_t> visit_count = 0;
   const std::vector<HistoryVisitor> visitors(4, [&](const ConnectionHistory&) { ++visit_count; });
-  visit_ledger_in_parallel({.archive = location_, .peer_entries = std::span(entries).subspan(3)}, {}, visitors);
+  visit_ledger_in_parallel({location_}, {}, visitors);
   EXPECT_EQ(visit_count, entries.size());
 }
 
@@ -338,7 +444,7 @@ TEST_P(SqlArchiveTest, RetentionDeletesOnlyConnectionsThatEndedBeforeTheLimit) {
   EXPECT_FALSE(connect_writer().delete_connections(1, kFirstMinute + 9min));
   EXPECT_EQ(query_totals({}, {GroupColumn::minute}).sent, make_traffic(1'000));
   EXPECT_TRUE(connect_writer().delete_connections(1, kFirstMinute + 10min));
-  for (const std::string table : {"ledger_connections", "ledger_minutes", "ledger_uploads"}) {
+  for (const std::string table : {"ledger_connections", "ledger_blocks", "ledger_uploads", "ledger_events"}) {
     open_sql_connection(location_, {})->execute_statement("SELECT 1 FROM " + table, {}, [&](const SqlRow&) {
       ADD_FAILURE() << table << " has a row";
     });
@@ -365,6 +471,113 @@ TEST_P(SqlArchiveTest, BlockedWriteEndsAtTheTimeoutOrOnCancellationAndCommitsNot
   blocker.reset();
   EXPECT_EQ(query_totals({}).sent, make_traffic(1'000));
   EXPECT_TRUE(connect_writer().read_watermarks(1).empty());
+}
+
+class SessionEventTest : public SqlArchiveTest {
+ protected:
+  static LedgerEntry make_epoch(Epoch epoch, RecordOrigin origin, std::optional<CloseReason> reason = {},
+                                SessionId session_id = 7) {
+    GatewayRecord record = make_gateway_record(1, {}, {epoch, session_id, epoch, epoch});
+    record.activation_cause = epoch == 1 ? MoveCause::session_start : MoveCause::drain;
+    record.is_closed = reason.has_value();
+    record.close_reason = {reason};
+    return make_entry(record, origin);
+  }
+
+  void upload_entry(GatewayId uploader_id, const LedgerEntry& entry) const {
+    connect_writer().write_batch(uploader_id, {entry}, {});
+  }
+
+  /// Returns the events since the last call.
+  std::string read_events(bool has_timeout_passed = false) {
+    if (has_timeout_passed) execute_sql("UPDATE ledger_events SET ready_ms = ready_ms - 31000");
+    std::string text;
+    const std::vector<SessionEvent> events = read_page(cursor_).value();
+    for (const SessionEvent& event : events) {
+      text += fmt::format("{} {} {};", get_enum_name(event.type), event.connection.epoch, event.cause);
+      cursor_ = event.cursor;
+    }
+    return text;
+  }
+
+  [[nodiscard]] std::optional<std::vector<SessionEvent>> read_page(EventCursor cursor) const {
+    return read_session_events(*open_sql_connection(location_, {}), cursor, 7);
+  }
+
+  EventCursor cursor_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, SessionEventTest, testing::Values("sqlite", "postgres"),
+                         [](const auto& info) { return info.param; });
+
+TEST_P(SessionEventTest, SessionHasOneStartOneEventForEachMoveAndOneEnd) {
+  upload_entry(0, make_epoch(0, RecordOrigin::final, CloseReason::standby_released));
+  upload_entry(1, make_epoch(1, RecordOrigin::live));
+  upload_entry(1, make_epoch(1, RecordOrigin::final, CloseReason::session_moved));
+  EXPECT_EQ(read_events(), "start 1 session_start;");
+  upload_entry(2, make_epoch(2, RecordOrigin::live));
+  EXPECT_EQ(read_events(true), "move 2 drain;");
+  upload_entry(3, make_epoch(2, RecordOrigin::handover));
+  upload_entry(2, make_epoch(2, RecordOrigin::final, CloseReason::session_revoked));
+  EXPECT_EQ(read_events(), "end 2 session_revoked;");
+  upload_entry(3, make_epoch(2, RecordOrigin::handover, CloseReason::session_revoked));
+  EXPECT_EQ(read_events(true), "");
+}
+
+TEST_P(SessionEventTest, EpochWithoutASuccessorEndsAfterATimeout) {
+  upload_entry(1, make_epoch(1, RecordOrigin::final, CloseReason::idle_timeout));
+  EXPECT_EQ(read_events(), "start 1 session_start;");
+  EXPECT_EQ(read_events(true), "end 1 idle_timeout;");
+}
+
+TEST_P(SessionEventTest, MirrorsCopyEndsNoEpochUntilItsGatewayRestartsOrIsRetired) {
+  upload_entry(2, make_epoch(1, RecordOrigin::interrupted));
+  end_abandoned_epochs(connect_writer().get_connection(), 2);
+  EXPECT_EQ(read_events(true), "start 1 session_start;");
+  end_abandoned_epochs(connect_writer().get_connection(), 1);
+  EXPECT_EQ(read_events(true), "end 1 ;");
+}
+
+TEST_P(SessionEventTest, RestoredArchiveRefusesACursorOfAnEventThatItLost) {
+  upload_entry(1, make_epoch(1, RecordOrigin::live));
+  EXPECT_EQ(read_events(), "start 1 session_start;");
+  execute_sql("DELETE FROM ledger_events");
+  EXPECT_FALSE(read_page(cursor_));
+  upload_entry(1, make_epoch(1, RecordOrigin::live, {}, 8));
+  EXPECT_FALSE(read_page(cursor_));
+}
+
+TEST_P(SessionEventTest, ConcurrentReadersSeeEveryEventOfConcurrentUploadsInOneOrder) {
+  constexpr SessionId kSessionCount = 60;
+  std::ignore = connect_writer();
+  std::atomic<int> uploader_count = 3;
+  const auto upload_sessions = [&](SessionId first_id) {
+    const std::shared_ptr<void> guard(nullptr, [&](void*) { --uploader_count; });
+    SqlArchive archive = connect_writer();
+    for (SessionId id = first_id; id < kSessionCount; id += 3)
+      archive.write_batch(1, {make_epoch(1, RecordOrigin::final, CloseReason::session_closed, id)}, {});
+  };
+  const auto read_all_events = [&] {
+    std::vector<std::pair<SessionId, SessionEventType>> events;
+    for (EventCursor cursor;;) {
+      const bool is_last_round = uploader_count == 0;
+      const std::vector<SessionEvent> page = read_page(cursor).value();
+      if (page.empty() && is_last_round) return events;
+      for (const SessionEvent& event : page) events.emplace_back(event.connection.session_id, event.type);
+      if (!page.empty()) cursor = page.back().cursor;
+    }
+  };
+  std::vector<std::future<void>> uploads;
+  for (const SessionId first_id : {0, 1, 2}) uploads.push_back(std::async(std::launch::async, upload_sessions, first_id));
+  auto other_events = std::async(std::launch::async, read_all_events);
+  const auto events = read_all_events();
+  for (std::future<void>& upload : uploads) upload.get();
+  EXPECT_EQ(other_events.get(), events);
+  EXPECT_EQ(events.size(), 2 * kSessionCount);
+  for (SessionId id = 0; id < kSessionCount; ++id) {
+    EXPECT_LT(std::ranges::find(events, std::pair(id, SessionEventType::start)),
+              std::ranges::find(events, std::pair(id, SessionEventType::end)));
+  }
 }
 
 TEST(PostgresConnectionTest, WriterDoesNotDependOnTheServersDefaults) {

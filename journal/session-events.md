@@ -1,0 +1,23 @@
+# One order of session events
+
+A broker needs every start, move and end, in one order, from any gateway.
+
+| Source | Verdict |
+| --- | --- |
+| The audit log's events, sent to the database | They would need their own queue, disk format and recovery, and would be lost with a host. |
+| The policy log | Every login would cost a synced append on each gateway. |
+| The ledger's records | Chosen. They already survive crashes, outages and host losses, and merge without duplicates. They only lacked the close reason, and a prompt upload after a standby's activation. |
+
+| Order | Verdict |
+| --- | --- |
+| A database sequence | Transactions commit out of order, so a reader can pass a number that appears later. |
+| A number under one lock in each upload | A gateway that stalls within its transaction would stop all uploads for 15 s. |
+| Uploads add unnumbered rows, and a reader numbers them under a lock | Chosen. Only readers wait for each other. |
+
+A cursor has a random token beside its number. A restored database gives its numbers out again, and a bare number would then skip events without an error.
+
+No gateway knows that a session has ended, only that its own connection has. A close with a final reason is an end at once. Any other waits 30 s for a higher epoch, by the database's clock and from
+the time of its upload, so that an outage of the archive does not expire the wait. A mirror's copy never ends an epoch, because a mirror that is merely cut off logs the same copy.
+The gateway's next start or its retirement does.
+
+The order is not causal: two gateways upload independently, so a move can precede its start. Holding a move back would need a timeout for starts that were lost.

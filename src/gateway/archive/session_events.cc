@@ -1,0 +1,131 @@
+#include "gateway/archive/session_events.h"
+
+#include <fmt/core.h>
+
+#include "platform/io/random.h"
+
+namespace vuora {
+namespace {
+
+/// An epoch that ends without closing its session is an `end` only if no other has followed it by then.
+constexpr std::chrono::milliseconds kSuccessorTimeout = 30s;
+/// An event's time is accurate to its minute, by the clock of its gateway.
+constexpr std::chrono::milliseconds kMaxEventTimeError = 2min;
+constexpr std::size_t kNumberingBatchSize = 4'096;
+
+std::chrono::milliseconds read_database_time(SqlConnection& connection) {
+  std::chrono::milliseconds time{};
+  connection.execute_statement(fmt::format("SELECT {}", connection.get_dialect().current_time_ms), {},
+                               [&](const SqlRow& row) { time = std::chrono::milliseconds{row.get_integer(0)}; });
+  return time;
+}
+
+/// A mirror also logs `interrupted` copies while it is only cut off from their gateway.
+bool has_ended_epoch(const GatewayCopy& copy, GatewayId uploader_id) {
+  if (copy.origin == RecordOrigin::interrupted && uploader_id == copy.record.identity.gateway_id) return true;
+  return copy.record.is_closed || copy.origin == RecordOrigin::final || copy.origin == RecordOrigin::handover;
+}
+
+/// Gives a number to a batch of the events that are ready, or -1 to an end that another epoch has followed.
+void number_ready_events(SqlConnection& connection) {
+  const std::string ready_rows =
+      fmt::format("ledger_events AS e WHERE number = 0 AND ready_ms <= {}", read_database_time(connection).count());
+  bool has_ready_event = false;
+  connection.execute_statement(fmt::format("SELECT is_end FROM {} ORDER BY ready_ms LIMIT 1", ready_rows), {},
+                               [&](const SqlRow&) { has_ready_event = true; });
+  if (!has_ready_event) return;
+  connection.begin_write_transaction();
+  connection.execute_statement(std::string(connection.get_dialect().lock_schema), {}, {});
+  // It skips the rows that an upload has locked, and so cannot deadlock with one.
+  connection.execute_statement(
+      fmt::format(R"(UPDATE ledger_events AS e SET token = ?, number = CASE WHEN n.is_followed THEN -1 ELSE n.number END
+          FROM (SELECT session_id, connection_id, is_end,
+                  (SELECT COALESCE(MAX(number), 0) FROM ledger_events WHERE number > 0)
+                    + ROW_NUMBER() OVER (ORDER BY ready_ms, time_ms, session_id, is_end, epoch) AS number,
+                  is_end = 1 AND EXISTS (SELECT 1 FROM ledger_events AS own JOIN ledger_events AS later USING (session_id)
+                    WHERE session_id = r.session_id AND own.connection_id = r.connection_id AND own.is_end = 0
+                      AND later.is_end = 0 AND later.epoch > own.epoch AND later.time_ms >= own.time_ms - {}) AS is_followed
+                FROM (SELECT * FROM {} ORDER BY ready_ms, time_ms, session_id, is_end, epoch LIMIT {} {}) AS r) AS n
+          WHERE e.session_id = n.session_id AND e.connection_id = n.connection_id AND e.is_end = n.is_end)",
+                  kMaxEventTimeError.count(), ready_rows, kNumberingBatchSize, connection.get_dialect().skip_locked),
+      encode_row(generate_random<std::uint64_t>()), {});
+  connection.execute_statement("COMMIT", {}, {});
+}
+
+}  // namespace
+
+void write_session_events(SqlConnection& connection, GatewayId uploader_id, const LedgerContents& contents) {
+  if (contents.empty()) return;
+  const std::chrono::milliseconds now = read_database_time(connection);
+  std::vector<SqlValues> activation_rows;
+  std::vector<SqlValues> end_rows;
+  for (const auto& [key, history] : contents) {
+    const LedgerEntry latest = history.get_latest_entry(WallTime::min());
+    if (!latest.gateway || latest.get_identity().epoch == 0 || latest.gateway->record.is_observer.value) continue;
+    const GatewayRecord& record = latest.gateway->record;
+    const auto encode_event = [&](bool is_end, Minute minute, std::string_view cause, std::chrono::milliseconds delay) {
+      const std::chrono::milliseconds start = minute.time_since_epoch();
+      return encode_row(record.identity.session_id, record.identity.connection_id, is_end ? 1U : 0U, 0U, 0U,
+                        (now + delay).count(), std::clamp(now, start, start + 1min - 1ms).count(),
+                        record.identity.gateway_id, record.identity.epoch, latest.account, cause);
+    };
+    const auto activation = std::ranges::find_if(
+        history.get_entries(), [](const auto& item) { return item.second.get_identity().epoch != 0; });
+    activation_rows.push_back(encode_event(false, activation->first, get_enum_name(record.activation_cause), {}));
+    if (!has_ended_epoch(*latest.gateway, uploader_id)) continue;
+    const std::optional<CloseReason> reason = record.close_reason.value;
+    const bool is_final = reason == CloseReason::session_closed || reason == CloseReason::session_ended ||
+                          reason == CloseReason::session_revoked;
+    end_rows.push_back(encode_event(true, latest.get_minute(), reason ? get_enum_name(*reason) : std::string_view(),
+                                    is_final ? 0ms : kSuccessorTimeout));
+  }
+  insert_rows(connection, "ledger_events", std::move(activation_rows), "DO NOTHING");
+  insert_rows(connection, "ledger_events", std::move(end_rows),
+              R"((session_id, connection_id, is_end) DO UPDATE SET ready_ms = excluded.ready_ms, cause = excluded.cause
+                 WHERE existing.number = 0 AND length(existing.cause) = 0 AND length(excluded.cause) > 0)");
+}
+
+void end_abandoned_epochs(SqlConnection& connection, GatewayId gateway_id) {
+  const std::chrono::milliseconds now = read_database_time(connection);
+  connection.begin_write_transaction();
+  connection.execute_statement(
+      R"(INSERT INTO ledger_events
+         SELECT session_id, connection_id, 1, 0, 0, CAST(? AS BIGINT), CAST(? AS BIGINT), e.gateway_id, epoch, e.account, ?
+         FROM ledger_connections AS c JOIN ledger_events AS e USING (session_id, connection_id)
+         WHERE c.gateway_id = ? AND is_end = 0
+           AND last_minute >= COALESCE((SELECT end_minute FROM ledger_progress WHERE uploader_id = ?), 0) - 1
+         ORDER BY session_id, connection_id ON CONFLICT DO NOTHING)",
+      encode_row((now + kSuccessorTimeout).count(), now.count(), std::string_view(), gateway_id, gateway_id), {});
+  connection.execute_statement("COMMIT", {}, {});
+}
+
+std::optional<std::vector<SessionEvent>> read_session_events(SqlConnection& connection, EventCursor cursor,
+                                                             std::size_t max_count) {
+  number_ready_events(connection);
+  std::vector<SessionEvent> events;
+  const auto add_event = [&](const SqlRow& row) {
+    const auto read_number = [&](int column) { return static_cast<std::uint64_t>(row.get_integer(column)); };
+    const std::string cause(view_as_text(row.get_bytes(9)));
+    const SessionEventType activation_type =
+        cause == get_enum_name(MoveCause::session_start) ? SessionEventType::start : SessionEventType::move;
+    events.push_back(
+        {{read_number(0), read_number(1)},
+         read_number(2) != 0 ? SessionEventType::end : activation_type,
+         WallTime{std::chrono::milliseconds{row.get_integer(3)}},
+         {read_number(4), read_number(5), static_cast<GatewayId>(read_number(6)), static_cast<Epoch>(read_number(7))},
+         std::string(view_as_text(row.get_bytes(8))),
+         cause});
+  };
+  // The first row is the cursor's own event.
+  connection.execute_statement(
+      R"(SELECT number, token, is_end, time_ms, connection_id, session_id, gateway_id, epoch, account, cause
+         FROM ledger_events WHERE number > 0 AND number >= ? ORDER BY number LIMIT ?)",
+      encode_row(cursor.number, max_count + (cursor.number > 0 ? 1 : 0)), add_event);
+  if (cursor.number == 0) return events;
+  if (events.empty() || events.front().cursor.number != cursor.number || events.front().cursor.token != cursor.token)
+    return std::nullopt;
+  events.erase(events.begin());
+  return events;
+}
+
+}  // namespace vuora
