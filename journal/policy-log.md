@@ -82,11 +82,19 @@ Their fleets now share one archive, because a file on each host is refused. That
 | `hung-archive-blocks-admin-api` | Tokens are still issued at once. It also expects each change to return within 1.5 s, but the first waits for the database's timeout of 3 s. |
 | `revoked-token-returns-after-72-hours` | It steps the monotonic clock with libfaketime, which stops the timer thread. A unit test has its sequence. |
 
+## Three later corrections
+
+- **Tokens from a fast clock.** An end after a restart missed a key-file token from the future, because only memory held its time. Logging every key-file token would cost a commit for each
+  login. A gateway now logs only those that are over a second ahead, as `offline_token_seen`, and the next end of that session takes the time over. `issue_times.v1` is imported the same way.
+- **A gateway that has just started.** An end skipped every peer whose last call had failed within 2 s, so such a peer could issue a token that the end then refused. Waiting for all of them would
+  slow each end to a second while a host is silent. A refused call fails at once, so that peer is now called again for each block. Only one that timed out, and has sent nothing since, is skipped.
+- **Memory of an import.** The proposer sent a block of 20 MB to 39 peers at once, with three copies of each. Smaller blocks would not help, because a peer that falls behind gets a snapshot.
+  Updates of 1 MB or more now leave a gateway at 200 MB a second at most, and the peers also fetch from each other and the database.
+
 ## What was given up
 
 - Changes need the database and a majority. Before, two disks sufficed. `vuora policy accept` needs the database too.
-- A gateway no longer stores the issue times of the key-file tokens that it has seen, so `issue_times.v1` is not imported. After a restart, an end misses such a token from a
-  fast clock until it is seen again. A revocation is extended once it refuses a token that would outlast it, so only a token from a clock that was over a day ahead, and that
+- A revocation is extended once it refuses a token that would outlast it, so only a token from a clock that was over a day ahead, and that
   nobody presents for 72 hours, can return.
 - An overlap that ends while every host is switched off ends by the wall clock only. A backward step then revives the key, until the log's clock has counted the overlap.
 - If a restore discards an unconfirmed end from a fast clock, a token that names it outlives a later end with a lower time.

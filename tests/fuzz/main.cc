@@ -24,7 +24,7 @@ auto select_target() {
                                                                {"websocket", fuzz_websocket},
                                                                {"ledger_log", fuzz_ledger_log},
                                                                {"archive_record", fuzz_archive_record},
-{"archive_block", fuzz_archive_block},
+                                                               {"archive_block", fuzz_archive_block},
                                                                {"etcd_response", fuzz_etcd_response},
                                                                {"fleet_member", fuzz_fleet_member},
                                                                {"policy_holders", fuzz_policy_holders},

@@ -129,7 +129,6 @@ def test_end_applies_to_an_unseen_offline_token_from_a_fast_clock(fleet):
     assert host.get_refusal(token) == "session_ended"
 
 
-@pytest.mark.xfail(strict=True, reason="a gateway keeps the issue times that it has seen only in memory")
 def test_end_after_a_restart_applies_to_an_offline_token_and_its_renewal(fleet):
     host = SteppedGateway(fleet)
     token = issue_token_on_fast_clock(fleet, host)
@@ -254,6 +253,9 @@ def test_accounts_reach_every_gateway_and_outlast_a_wipe(fleet):
     first.call_api("PUT", "/v1/accounts/7%20S%C3%A3o%2F%7Bid%7D", weight=2, max_sessions=3)
     first.call_api("PUT", "/v1/accounts/acme", weight=9, max_sessions=5)
     second.call_api("PUT", "/v1/accounts/acme", max_mbps=2.5)
+    first.call_api("PUT", "/v1/accounts/former", weight=3)
+    for _ in range(2):
+        assert second.call_api("DELETE", "/v1/accounts/former") == {"account": "former", "deleted": True}
     for path, body in [("", "{}"), ("a" * 65, "{}"), ("%FF", "{}"), ("a", '{"weight": 0}'), ("a", '{"max_mbps": 0}')]:
         assert first.send_request("PUT", "/v1/accounts/" + path, body)[0] == 400
     kill_gateways(fleet.gateways)
@@ -351,11 +353,8 @@ def test_isolated_gateway_keeps_its_sessions_and_admits_no_others(postgres, flee
         new.wait_for_frames()
 
 
-# It fails only if a call to the peer has failed before the peer's start, which depends on the order of the starts.
-SKIPS_RECENTLY_FAILED_PEER = pytest.mark.xfail(strict=False, reason="an end skips a peer that failed in the last 2 s")
-
-
-@pytest.mark.parametrize("uptime_s", [2, pytest.param(0, marks=SKIPS_RECENTLY_FAILED_PEER)])
+# Just after its start, the peer may have refused the origin's last call.
+@pytest.mark.parametrize("uptime_s", [2, 0])
 def test_gateway_that_resumes_from_a_pause_signs_no_token_without_the_changes_that_it_missed(postgres, fleet, uptime_s):
     origin, _, paused = fleet.start_gateways(3, archive=postgres.urls[0])
     headers = {"Authorization": "Bearer " + (paused.data_directory / "admin.token").read_text().strip()}

@@ -10,12 +10,13 @@
 
 namespace vuora {
 
-/// Only a PolicyImport holds the last three:
+/// Only a PolicyImport holds the last four:
 ///   overlap_end        the keys before the rotation to key `subject_id` have retired
 ///   expiry_horizon     session entries before its time were deleted, so tokens issued before it are refused
 ///   offline_token_end  the session's end also applies to the tokens that a key file signed before its time
+///   offline_token_seen a key file signed a token of the session at its time, which was then in the future
 VUORA_ENUM(PolicyKind, session_weight, session_end, session_revocation, key_rotation, overlap_end, expiry_horizon,
-           offline_token_end);
+           offline_token_end, offline_token_seen);
 
 /// A decision about a session or a key. Releases up to 0.3.0 stored the same encoding.
 struct PolicyEntry {
@@ -29,7 +30,7 @@ struct PolicyEntry {
 
   [[nodiscard]] WallTime get_time() const { return WallTime{Duration{time_ns}}; }
   [[nodiscard]] bool is_session_entry() const {
-    return kind <= PolicyKind::session_revocation || kind == PolicyKind::offline_token_end;
+    return kind <= PolicyKind::session_revocation || kind >= PolicyKind::offline_token_end;
   }
 
   auto operator<=>(const PolicyEntry&) const = default;
@@ -45,6 +46,10 @@ struct PolicyMember {
 
 struct MemberRetirement {
   GatewayId gateway_id = 0;
+};
+
+struct AccountRemoval {
+  std::string name;
 };
 
 /// Decisions from outside the log's order: those of an earlier release, or of a log that was replaced. An entry keeps
@@ -67,8 +72,8 @@ struct TermStart {
   std::vector<GatewayId> importing_ids;
 };
 
-using PolicyChange =
-    std::variant<PolicyEntry, AccountSettings, PolicyMember, MemberRetirement, PolicyImport, ClockTick, TermStart>;
+using PolicyChange = std::variant<PolicyEntry, AccountSettings, PolicyMember, MemberRetirement, PolicyImport, ClockTick,
+                                  TermStart, AccountRemoval>;
 using PolicyChanges = std::vector<PolicyChange>;
 
 /// Applies a PolicyMember or a MemberRetirement to `members`, which are in id order. The last member cannot retire.

@@ -1,6 +1,7 @@
 #include "core/policy/policy_log.h"
 
 #include <bit>
+#include <numeric>
 
 #include "core/protocol/codec.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 /// A copy that is further behind gets a snapshot. This holds about 100,000 changes.
 constexpr std::size_t kMaxLatestByteCount = 4'000'000;
+constexpr std::size_t kSnapshotEntrySize = 25;
 
 std::uint64_t compute_block_hash(const PolicyBlock& block) {
   LogPosition position = block.position;
@@ -65,6 +67,13 @@ LogUpdate PolicyLog::create_update(const LogPosition& base) const {
   if (!has_position(base)) return create_snapshot();
   const auto block_count = static_cast<std::ptrdiff_t>(position_.revision - base.revision);
   return {.blocks = {latest_blocks_.end() - block_count, latest_blocks_.end()}};
+}
+
+std::size_t PolicyLog::estimate_update_size(const LogPosition& base) const {
+  if (!has_position(base)) return table_.count_entries() * kSnapshotEntrySize;
+  const auto block_count = static_cast<std::ptrdiff_t>(position_.revision - base.revision);
+  return std::transform_reduce(latest_blocks_.end() - block_count, latest_blocks_.end(), std::size_t{0}, std::plus(),
+                               get_block_size);
 }
 
 LogUpdate PolicyLog::create_snapshot() const {

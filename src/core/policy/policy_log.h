@@ -72,6 +72,7 @@ class PolicyLog {
   [[nodiscard]] PolicyBlock create_block(const PolicyChanges& changes, LogPosition position) const;
   /// Returns the blocks after `base`, or a snapshot if they are not at hand.
   [[nodiscard]] LogUpdate create_update(const LogPosition& base) const;
+  [[nodiscard]] std::size_t estimate_update_size(const LogPosition& base) const;
   [[nodiscard]] LogUpdate create_snapshot() const;
 
   /// Returns whether `position` is the log's end, or precedes one of the latest blocks.

@@ -92,9 +92,9 @@ bool PolicyProposer::is_pushed_to_all(const AppendedBlock& block, Timestamp now)
   return now >= block.append_time + kFullPushTimeout ||
          std::ranges::all_of(replica_.list_gateways(), [&](const auto& item) {
            const PolicyPeer& peer = *item.second;
-           // A peer that failed long ago may be back.
-           return (peer.has_failed && peer.attempt_time > block.append_time - (2 * kFullPushTimeout) &&
-                   (!peer.is_busy || peer.attempt_time + kMaxBatchDelay < now)) ||
+           // A peer that failed earlier may be back. Only a silent one would delay each change by the whole timeout.
+           const Timestamp min_attempt_time = block.append_time - (peer.is_silent ? 2 * kFullPushTimeout : 0s);
+           return (peer.has_failed && peer.attempt_time >= min_attempt_time) ||
                   (peer.status && peer.status->state.position.has_reached(block.position));
          });
 }

@@ -12,6 +12,11 @@ constexpr Duration kPushRetryInterval = 250ms;
 constexpr Duration kMaxPushBaseAge = 1s;
 constexpr Duration kDiskRetryInterval = 1s;
 constexpr Duration kMaxWallOffsetAge = 10s;
+/// A call that fails sooner was refused, so another one costs no wait.
+constexpr Duration kMaxRefusalDuration = 200ms;
+/// Each peer's update is copied three times on its way out, so those of this size are sent at a limited rate.
+constexpr std::size_t kLargeUpdateSize = 1'000'000;
+constexpr Duration kLargeUpdateDurationPerByte = 5ns;
 
 template <typename... Change>
 bool has_change(const PolicyChanges& changes) {
@@ -115,12 +120,21 @@ ReplicaStatus PolicyReplica::create_status() const {
   return status;
 }
 
-PolicyReply PolicyReplica::create_reply(const LogPosition& requester_position, bool needs_update) const {
+PolicyReply PolicyReplica::create_reply(const LogPosition& requester_position, bool needs_update) {
   PolicyReply reply{create_status()};
   const bool is_behind = log_.has_position(requester_position) || (!requester_position.is_foreign(get_position()) &&
                                                                    !requester_position.has_reached(get_position()));
-  if (needs_update && is_behind) reply.update = log_.create_update(requester_position);
+  if (needs_update && is_behind) reply.update = create_peer_update(requester_position);
   return reply;
+}
+
+LogUpdate PolicyReplica::create_peer_update(const LogPosition& base) {
+  const std::size_t size = log_.estimate_update_size(base);
+  if (size >= kLargeUpdateSize) {
+    if (io_.get_time() < large_update_time_) return {};
+    large_update_time_ = io_.get_time() + (kLargeUpdateDurationPerByte * size);
+  }
+  return log_.create_update(base);
 }
 
 void PolicyReplica::merge_status(PolicyPeer& peer, const ReplicaStatus& status) {
@@ -135,6 +149,7 @@ void PolicyReplica::handle_request(const PolicyRequest& request) {
   log_.apply_update(request.update);
   PolicyPeer& peer = peers_[request.sender.gateway_id];
   merge_status(peer, request.status);
+  peer.is_silent = false;
   if (!get_position().has_reached(request.status.state.position)) source_peer_ = request.sender;
 }
 
@@ -178,6 +193,7 @@ void PolicyReplica::start_call(GatewayId gateway_id, PolicyPeer& peer, LogUpdate
                   peer.is_busy = false;
                   peer.attempt_time = time;
                   peer.has_failed = !reply;
+                  peer.is_silent = !reply && io_.get_time() > time + kMaxRefusalDuration;
                   if (reply) handle_reply(member, time, *reply);
                   if (!reply || !reply->status.synced_state.position.has_reached(expected_position))
                     peer.push_time = io_.get_time() + kPushRetryInterval;
@@ -202,7 +218,7 @@ void PolicyReplica::forward_changes(const PolicyMember& member, ForwardedChanges
 
 void PolicyReplica::push_log(bool repeats) {
   const Timestamp now = io_.get_time();
-  push_target_ = get_position();
+  if (std::exchange(push_target_, get_position()) != get_position()) push_start_time_ = now;
   push_deadline_ = now + kPushDuration;
   if (repeats) repeat_deadline_ = now + kPushRetryInterval;
 }
@@ -210,7 +226,9 @@ void PolicyReplica::push_log(bool repeats) {
 void PolicyReplica::push_to_peers() {
   const Timestamp now = io_.get_time();
   for (const auto& [gateway_id, peer] : list_gateways()) {
-    if (peer->is_busy || now < peer->push_time) continue;
+    // A peer that has refused a call may have started since, and then issues tokens.
+    const bool needs_retry = peer->has_failed && !peer->is_silent && peer->attempt_time < push_start_time_;
+    if (peer->is_busy || (now < peer->push_time && !needs_retry)) continue;
     const LogPosition position = peer->status ? peer->status->state.position : LogPosition{};
     if (peer->status && peer->status->synced_state.position.has_reached(push_target_)) {
       if (now < repeat_deadline_ && peer->status_time < now - kPushRetryInterval) start_call(gateway_id, *peer, {});
@@ -220,8 +238,8 @@ void PolicyReplica::push_to_peers() {
                (position.is_foreign(get_position()) && !log_.has_position(position))) {
       peer->push_time = now + kPushRetryInterval;  // Its disk is slow, or only the database can replace its log.
       start_call(gateway_id, *peer, {});
-    } else {
-      start_call(gateway_id, *peer, log_.create_update(position));
+    } else if (LogUpdate update = create_peer_update(position); !update.is_empty()) {
+      start_call(gateway_id, *peer, std::move(update));
     }
   }
 }

@@ -13,6 +13,7 @@ struct PolicyPeer {
   Timestamp status_time = Timestamp::min();   // When that reply was requested.
   Timestamp attempt_time = Timestamp::min();  // When the last finished call began.
   bool has_failed = false;                    // At that call.
+  bool is_silent = false;                     // That call timed out, and the peer has sent no request since.
   bool is_busy = false;
   bool is_call_due = false;
   bool is_fetch_due = false;
@@ -43,7 +44,7 @@ class PolicyReplica {
   void handle_request(const PolicyRequest& request);
   /// Calls `callback` once the present state is on the disk, or after PolicyIo::kMaxSyncWait.
   void wait_for_sync(std::function<void()> callback);
-  [[nodiscard]] PolicyReply create_reply(const LogPosition& requester_position, bool needs_update) const;
+  [[nodiscard]] PolicyReply create_reply(const LogPosition& requester_position, bool needs_update);
   [[nodiscard]] ReplicaStatus create_status() const;
 
   /// Starts the writes and pushes that are due.
@@ -116,6 +117,8 @@ class PolicyReplica {
   void handle_block(const PolicyChanges& changes);
   void handle_snapshot(const PolicyTable& previous_table, const LogPosition& previous_position);
   void merge_status(PolicyPeer& peer, const ReplicaStatus& status);
+  /// Returns what a peer at `base` lacks, or nothing while large updates exceed their budget.
+  [[nodiscard]] LogUpdate create_peer_update(const LogPosition& base);
   void start_call(GatewayId gateway_id, PolicyPeer& peer, LogUpdate update);
   void handle_reply(const PolicyMember& member, Timestamp request_time, const PolicyReply& reply);
   void handle_database_reply(const LogPosition& sent_position, Timestamp request_time, const DatabaseReply& reply);
@@ -153,6 +156,8 @@ class PolicyReplica {
   bool are_gateways_outdated_ = true;
   std::size_t peer_call_count_ = 0;
   LogPosition push_target_;
+  Timestamp large_update_time_ = Timestamp::min();  // The earliest time of the next one.
+  Timestamp push_start_time_ = Timestamp::min();
   Timestamp push_deadline_ = Timestamp::min();
   Timestamp repeat_deadline_ = Timestamp::min();
 };

@@ -36,7 +36,9 @@ void PolicyTable::apply_changes(const PolicyChanges& changes) {
       [&](PolicyEntry entry) {
         entry.time_ns = std::max(entry.time_ns, compute_min_time_ns(entry));
         store_entry(entry);
+        if (entry.kind == PolicyKind::session_end) end_seen_offline_token(entry);
       },
+      [&](const AccountRemoval& removal) { remove_account(removal.name); },
       [&](const AccountSettings& account) { store_account(account); },
       [&](const PolicyImport& decisions) { apply_import(decisions); },
       [&](const ClockTick& tick) { apply_tick(tick); },
@@ -58,6 +60,21 @@ void PolicyTable::apply_changes(const PolicyChanges& changes) {
 void PolicyTable::store_entry(const PolicyEntry& entry) {
   const std::scoped_lock lock(mutex_);
   entries_[{entry.kind, entry.subject_id}] = {entry, settings_.log_time};
+}
+
+void PolicyTable::end_seen_offline_token(const PolicyEntry& end) {
+  const std::optional<PolicyEntry> seen = find_entry(PolicyKind::offline_token_seen, end.subject_id);
+  if (!seen) return;
+  const PolicyEntry offline_end{PolicyKind::offline_token_end, end.subject_id, seen->time_ns};
+  if (seen->time_ns > end.time_ns && !has_applied_entry(offline_end)) store_entry(offline_end);
+  const std::scoped_lock lock(mutex_);
+  entries_.erase({seen->kind, seen->subject_id});
+}
+
+void PolicyTable::remove_account(const std::string& name) {
+  ++settings_.account_change_count;
+  const std::scoped_lock lock(mutex_);
+  accounts_.erase(name);
 }
 
 void PolicyTable::store_account(const AccountSettings& account) {
@@ -115,7 +132,8 @@ std::int64_t PolicyTable::compute_min_time_ns(const PolicyEntry& entry) const {
 }
 
 std::int64_t PolicyTable::get_subject_version(const PolicyChange& change) const {
-  if (std::holds_alternative<AccountSettings>(change)) return settings_.account_change_count + 1;
+  if (std::holds_alternative<AccountSettings>(change) || std::holds_alternative<AccountRemoval>(change))
+    return settings_.account_change_count + 1;
   const auto* entry = std::get_if<PolicyEntry>(&change);
   return entry != nullptr && entry->kind != PolicyKind::session_revocation ? compute_min_time_ns(*entry) : 0;
 }

@@ -57,6 +57,8 @@ class PolicyTable {
   [[nodiscard]] bool has_applied_entry(const PolicyEntry& entry) const;
   [[nodiscard]] std::int64_t compute_min_time_ns(const PolicyEntry& entry) const;
   void store_entry(const PolicyEntry& entry);
+  void end_seen_offline_token(const PolicyEntry& end);
+  void remove_account(const std::string& name);
   void store_account(const AccountSettings& account);
   void apply_import(const PolicyImport& decisions);
   void apply_tick(const ClockTick& tick);

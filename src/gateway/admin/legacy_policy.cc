@@ -47,7 +47,7 @@ std::optional<std::vector<PolicyEntry>> open_bucket(const Secret& secret, std::i
 
 }  // namespace
 
-LegacyPolicy read_legacy_files(const std::filesystem::path& directory) {
+LegacyPolicy read_legacy_files(const std::filesystem::path& directory, WallTime now) {
   LegacyPolicy policy;
   for (std::int64_t index = 0; index < kLegacyBucketCount; ++index) {
     const std::filesystem::path path = directory / fmt::format("bucket-{:02}.v1", index);
@@ -57,6 +57,10 @@ LegacyPolicy read_legacy_files(const std::filesystem::path& directory) {
       throw InputError(path.string() + " is corrupt and may hold revocations; delete it to restore it from the fleet");
     }
     std::ranges::copy(file->entries, std::back_inserter(policy.entries));
+  }
+  std::istringstream issue_times(exists(directory / "issue_times.v1") ? read_file(directory / "issue_times.v1") : "");
+  for (PolicyEntry seen{PolicyKind::offline_token_seen}; issue_times >> seen.subject_id >> seen.time_ns;) {
+    if (seen.get_time() > now) policy.entries.push_back(seen);
   }
   for (const char* name : {"synchronized", "former_peers.v1"}) {
     std::istringstream words(exists(directory / name) ? read_file(directory / name) : "");

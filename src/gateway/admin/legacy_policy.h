@@ -16,8 +16,9 @@ struct LegacyPolicy {
   bool is_incomplete = false;    // A row is damaged, or every row needs another key.
 };
 
-/// Reads the `bucket-*.v1` files in `directory`. Throws InputError if one is damaged.
-[[nodiscard]] LegacyPolicy read_legacy_files(const std::filesystem::path& directory);
+/// Reads the `bucket-*.v1` files in `directory`, and the issue times after `now`. Throws InputError if a bucket is
+/// damaged.
+[[nodiscard]] LegacyPolicy read_legacy_files(const std::filesystem::path& directory, WallTime now = WallTime::max());
 /// Reads the table `policy_buckets`, if it exists. Throws ArchiveError.
 [[nodiscard]] LegacyPolicy read_legacy_rows(SqlConnection& connection, std::span<const ClusterKey> file_keys);
 

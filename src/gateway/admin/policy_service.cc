@@ -22,6 +22,7 @@ constexpr Duration kMaxStartDuration = 3s;
 constexpr Duration kMaxFirstStartDuration = 15s;
 constexpr Duration kRetirementTimeout = 10s;
 constexpr Duration kLeaveTimeout = 2s;
+constexpr Duration kObservedEntryTimeout = 1s;
 constexpr Duration kMissedChangeTimeout = 2s;
 constexpr Duration kBlockedOperationTimeout = 10s;
 constexpr Duration kFileCheckInterval = 1s;
@@ -116,7 +117,7 @@ void PolicyService::update_node(const std::function<void()>& operation) {
 void PolicyService::handle_timer() {
   update_node([this] {
     update_fleet();
-    node_.import_entries(policy_.take_extended_revocations(), false);
+    node_.import_entries(policy_.take_observed_entries(), false);
     node_.handle_timer();
     const bool is_serving = get_monotonic_time() < node_.get_serving_deadline();
     if (policy_.is_synchronized() && std::exchange(was_serving_, is_serving) && !is_serving)
@@ -203,7 +204,7 @@ void PolicyService::import_legacy_files() {
   const bool has_joined = !replica.get_position().is_empty() && replica.get_settings().importing_ids.empty();
   LegacyPolicy legacy;
   if (!has_joined || !exists(config_.data_directory / kImportMarkerPath))
-    legacy = read_legacy_files(config_.data_directory / "policy");
+    legacy = read_legacy_files(config_.data_directory / "policy", get_wall_time());
   has_legacy_import_ = !legacy.entries.empty();
   has_read_legacy_rows_ = has_joined && !has_legacy_import_;
   // A static list has every gateway, whereas a stopped one leaves etcd.
@@ -379,6 +380,14 @@ void PolicyService::wait_for_missed_changes() {
   if (update_condition_.wait_for(lock, kMissedChangeTimeout, [this] { return !node_.may_have_missed_push(); })) return;
   if (!policy_.is_serving()) return;
   throw HttpError(kHttpUnavailable, "this gateway was paused, and may lack policy changes; use another gateway");
+}
+
+void PolicyService::store_observed_entries() {
+  update_node([this] { node_.import_entries(policy_.take_observed_entries(), false); });
+  std::unique_lock lock(mutex_);
+  update_condition_.wait_for(lock, kObservedEntryTimeout, [this] {
+    return node_.get_replica().pending_import.entries.empty() || node_.get_replica().has_database_failed();
+  });
 }
 
 void PolicyService::reload_key_file(const std::filesystem::path& key_file) {

@@ -52,6 +52,8 @@ class PolicyService final : private PolicyIo {
 
   /// Returns at once, unless the process has just resumed from a pause.
   void wait_for_missed_changes();
+  /// Waits briefly for the log to have PolicyStore::take_observed_entries, which the timer also submits.
+  void store_observed_entries();
   void reload_key_file(const std::filesystem::path& key_file);
 
   [[nodiscard]] PeerReply handle_call(const PolicyCall& call);

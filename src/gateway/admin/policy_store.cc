@@ -11,6 +11,8 @@ namespace {
 
 /// How long before this gateway's start a resumption token may have been issued. It covers the reboot of a host.
 constexpr Duration kMaxResumptionAge = 5min;
+/// An end that follows a restart is later than the tokens from a clock that is less far ahead.
+constexpr Duration kMaxSignerClockLead = 1s;
 
 }  // namespace
 
@@ -54,6 +56,7 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   if (decision.refusal == CloseReason::session_revoked && key != nullptr && !key->is_retired(wall_time, now))
     extend_revocation(claims);
   if (key == nullptr || decision.refusal) return decision;
+  record_future_token(claims, wall_time);
 
   // The overlap of a rotation from a fast clock ends by the log's clock, before `retirement_time`.
   if (key->retirement_deadline != kNever) {
@@ -75,17 +78,28 @@ void PolicyStore::record_check(const TokenClaims& claims, Timestamp now) const {
       std::max(session.offline_issue_time_ns, std::min(version.end_time_ns, INT64_MAX - 1) + 1);
 }
 
+void PolicyStore::record_future_token(const TokenClaims& claims, WallTime wall_time) const {
+  const PolicyVersion version = get_policy_version(claims);
+  if (!is_derived_from_issue_time(version) || WallTime{Duration{version.end_time_ns}} < wall_time + kMaxSignerClockLead)
+    return;
+  const PolicyEntry seen{PolicyKind::offline_token_seen, claims.session_id,
+                         std::min(version.end_time_ns, INT64_MAX - 1) + 1};
+  if (table_.find_entry(seen.kind, seen.subject_id) >= seen) return;
+  const std::scoped_lock lock(session_mutex_);
+  observed_entries_.push_back(seen);
+}
+
 void PolicyStore::extend_revocation(const TokenClaims& claims) const {
   const std::optional<PolicyEntry> revocation = table_.find_entry(PolicyKind::session_revocation, claims.session_id);
   if (!revocation || claims.expiry_time - PolicyTable::kSessionRetention <= revocation->get_time()) return;
   const PolicyEntry extended{revocation->kind, claims.session_id, claims.issue_time.time_since_epoch().count()};
   const std::scoped_lock lock(session_mutex_);
-  if (extended > *revocation) extended_revocations_.push_back(extended);
+  if (extended > *revocation) observed_entries_.push_back(extended);
 }
 
-std::vector<PolicyEntry> PolicyStore::take_extended_revocations() {
+std::vector<PolicyEntry> PolicyStore::take_observed_entries() {
   const std::scoped_lock lock(session_mutex_);
-  return std::exchange(extended_revocations_, {});
+  return std::exchange(observed_entries_, {});
 }
 
 std::optional<std::int64_t> PolicyStore::find_offline_issue_time_ns(SessionId session_id) const {

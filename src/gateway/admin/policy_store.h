@@ -40,8 +40,9 @@ class PolicyStore final : public AccessPolicy {
   /// Returns nothing unless a token of the session has been checked here. Otherwise it returns the latest time at which
   /// a key file signed such a token, or 0.
   [[nodiscard]] std::optional<std::int64_t> find_offline_issue_time_ns(SessionId session_id) const;
-  /// Returns, once, revocations with the issue times of refused tokens that would outlast the stored ones.
-  [[nodiscard]] std::vector<PolicyEntry> take_extended_revocations();
+  /// Returns, once, what checks have found for the log: revocations with the issue times of refused tokens that would
+  /// outlast the stored ones, and the times of accepted tokens that a key file signed in the future.
+  [[nodiscard]] std::vector<PolicyEntry> take_observed_entries();
   /// Forgets the sessions that no check has named for longer than a token lasts.
   void forget_old_sessions();
 
@@ -58,6 +59,7 @@ class PolicyStore final : public AccessPolicy {
   };
 
   void record_check(const TokenClaims& claims, Timestamp now) const;
+  void record_future_token(const TokenClaims& claims, WallTime wall_time) const;
   void extend_revocation(const TokenClaims& claims) const;
 
   WallTime start_time_;
@@ -71,7 +73,7 @@ class PolicyStore final : public AccessPolicy {
 
   mutable std::mutex session_mutex_;
   mutable std::unordered_map<SessionId, CheckedSession> checked_sessions_;
-  mutable std::vector<PolicyEntry> extended_revocations_;
+  mutable std::vector<PolicyEntry> observed_entries_;
 };
 
 }  // namespace vuora

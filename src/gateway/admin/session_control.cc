@@ -47,6 +47,7 @@ HttpRoutes SessionControl::create_routes() {
       {"POST /v1/policy/accept", create_json_route(std::bind_front(&SessionControl::accept_log, this))},
       {"POST /v1/gateways/{id}/retire", create_json_route(std::bind_front(&SessionControl::retire_gateway, this))},
       {"PUT /v1/accounts/{name}", create_json_route(std::bind_front(&SessionControl::put_account, this))},
+      {"DELETE /v1/accounts/{name}", create_json_route(std::bind_front(&SessionControl::delete_account, this))},
       {"GET /v1/accounts", create_json_route([this](const HttpRequest&) { return list_accounts(); })},
       {"GET /v1/keys", create_json_route([this](const HttpRequest&) { return list_keys(); })},
   };
@@ -111,6 +112,8 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   if (decision.refusal) {
     throw HttpError(kHttpForbidden, fmt::format("token is refused: {}", get_enum_name(*decision.refusal)));
   }
+  // An end must apply to `token` even if this gateway restarts at once.
+  if (token->claims.issue_time > policy_.get_issue_time()) service_.store_observed_entries();
   const WallTime now = policy_.get_issue_time();
   TokenClaims claims = token->claims;
   claims.weight = decision.weight;
@@ -198,6 +201,15 @@ Json SessionControl::put_account(const HttpRequest& request) {
   audit_log_.write_event("account_changed", describe_account(account));
   service_.commit_change(account);
   return describe_account(account);
+}
+
+Json SessionControl::delete_account(const HttpRequest& request) {
+  std::ignore = RequestFields(request, {});
+  const std::string name = parse_account(request).name;
+  Json result{{"account", name}, {"deleted", true}};
+  audit_log_.write_event("account_changed", result);
+  service_.commit_change(AccountRemoval{name});
+  return result;
 }
 
 Json SessionControl::list_accounts() const {

@@ -27,6 +27,7 @@ class SessionControl {
   Json accept_log(const HttpRequest& request);
   Json retire_gateway(const HttpRequest& request);
   Json put_account(const HttpRequest& request);
+  Json delete_account(const HttpRequest& request);
   [[nodiscard]] Json list_accounts() const;
   [[nodiscard]] Json list_keys() const;
   /// Like list_keys, but it does not require a current table.

@@ -149,7 +149,10 @@ class HttpServer::Listener {
               : "the request is malformed, incomplete or too long";
       write_response(response, [&] { return create_error_response(response.status, message.c_str()); });
     });
-    server_->Get(".*", handle_request).Post(".*", handle_request).Put(".*", handle_request);
+    server_->Get(".*", handle_request)
+        .Post(".*", handle_request)
+        .Put(".*", handle_request)
+        .Delete(".*", handle_request);
   }
 
   void bind_socket(const std::string& address) {

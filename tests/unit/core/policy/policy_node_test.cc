@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "core/policy/simulated_policy_fleet.h"
 
 namespace vuora {
@@ -42,6 +44,48 @@ class PolicyTestFleet : public SimulatedPolicyFleet {
     return count;
   }
 };
+
+TEST(PolicyNodeTest, EndWaitsForAGatewayThatHasStartedSinceItRefusedACall) {
+  PolicyTestFleet fleet(3);
+  fleet.kill_process(2);
+  ASSERT_EQ(fleet.revoke_session(0, 1), ChangeResult::confirmed);
+  fleet.run_for(20ms);
+  fleet.start_process(2);
+  fleet.run_for(100ms);
+  ASSERT_TRUE(fleet.is_serving(2));
+  ASSERT_EQ(fleet.commit_change(0, PolicyEntry{PolicyKind::session_end, 7}), ChangeResult::confirmed);
+  EXPECT_TRUE(fleet.hosts[2].get_table().find_entry(PolicyKind::session_end, 7));
+}
+
+TEST(PolicyNodeTest, LargeImportReachesOnePeerAtATime) {
+  PolicyTestFleet fleet(8);
+  std::vector<PolicyEntry> entries;
+  for (SessionId id = 0; id < 100'000; ++id)
+    entries.push_back({PolicyKind::session_revocation, id, fleet.get_wall_time(0).time_since_epoch().count()});
+  for (GatewayId id = 1; id < 8; ++id) fleet.hosts[id].reaches_database = false;
+  fleet.hosts[0].get_node().import_entries(entries, false);
+  const auto count_holders = [&] {
+    return std::ranges::count_if(std::views::iota(0U, 8U), [&](GatewayId id) { return fleet.has_revocation(id, 0); });
+  };
+  while (count_holders() < 2) fleet.run_for(1ms);
+  fleet.run_for(5ms);
+  EXPECT_LE(count_holders(), 3);
+  fleet.run_for(3s);
+  EXPECT_EQ(count_holders(), 8);
+}
+
+TEST(PolicyNodeTest, EndAppliesToAFutureTokenThatWasSeenBeforeItAndNotToALaterOne) {
+  PolicyTestFleet fleet(1);
+  const auto see_token = [&](std::int64_t time_ns) {
+    fleet.commit_change(0, PolicyImport{.entries = {{PolicyKind::offline_token_seen, 7, time_ns}}});
+  };
+  const auto find_offline_end = [&] { return fleet.hosts[0].get_table().find_entry(PolicyKind::offline_token_end, 7); };
+  fleet.commit_change(0, PolicyEntry{PolicyKind::session_end, 7, 100});
+  see_token(900);
+  EXPECT_FALSE(find_offline_end());
+  fleet.commit_change(0, PolicyEntry{PolicyKind::session_end, 7, 200});
+  EXPECT_EQ(find_offline_end().value().time_ns, 900);
+}
 
 using PolicyCostTest = testing::TestWithParam<std::size_t>;
 

@@ -201,13 +201,12 @@ TEST_F(ArchiveCopyTest, ReportsADamagedAccountKeyOrMinute) {
                     make_entry(make_closed_record(2), RecordOrigin::final, kFirstMinute + 12min)},
                    {});
   const std::string content = read_file(third_);
-  for (const char* sql :
-       {"UPDATE ledger_connections SET account = 'acmd'",
-        "UPDATE ledger_connections SET connection_id = connection_id + 1",
-        "UPDATE ledger_connections SET last_minute = last_minute + 1",
-        "UPDATE ledger_blocks SET start_minute = start_minute + 1 WHERE start_minute = first_minute",
-        "DELETE FROM ledger_blocks WHERE start_minute = first_minute",
-        "DELETE FROM ledger_blocks WHERE start_minute < first_minute"}) {
+  for (const char* sql : {"UPDATE ledger_connections SET account = 'acmd'",
+                          "UPDATE ledger_connections SET connection_id = connection_id + 1",
+                          "UPDATE ledger_connections SET last_minute = last_minute + 1",
+                          "UPDATE ledger_blocks SET start_minute = start_minute + 1 WHERE start_minute = first_minute",
+                          "DELETE FROM ledger_blocks WHERE start_minute = first_minute",
+                          "DELETE FROM ledger_blocks WHERE start_minute < first_minute"}) {
     SCOPED_TRACE(sql);
     write_file_atomically(third_, content);
     open_sql_connection(third_, {})->execute_statement(sql, {}, {});

@@ -20,7 +20,8 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-/// Returns an entry for each minute. The loss rises, and at times falls by a little or to 0, as late reports cause it to.
+/// Returns an entry for each minute. The loss rises, and at times falls by a little or to 0, as late reports cause it
+/// to.
 std::vector<LedgerEntry> draw_lossy_entries(std::uint64_t seed, int minute_count, const ConnectionIdentity& identity) {
   std::mt19937_64 random(seed);
   std::vector<LedgerEntry> entries;
@@ -277,7 +278,8 @@ TEST_P(SqlArchiveTest, RowsOfAnEarlierReleaseAreReadAndThenConvertedByAnUpload) 
   execute_sql("DROP TABLE ledger_blocks");
   std::vector<SqlValues> rows;
   for (const LedgerEntry& entry : entries)
-    rows.push_back(encode_row(kIdentity.session_id, kIdentity.connection_id, entry.get_minute(), entry.gateway, entry.client));
+    rows.push_back(
+        encode_row(kIdentity.session_id, kIdentity.connection_id, entry.get_minute(), entry.gateway, entry.client));
   insert_rows(*open_sql_connection(location_, {}), "ledger_minutes", rows, "DO NOTHING");
   for (int count = 0; count < 2; ++count) {
     EXPECT_EQ(run_ledger_query({get_sources(), {}, {GroupColumn::minute}}), expected_minutes);
@@ -568,7 +570,8 @@ TEST_P(SessionEventTest, ConcurrentReadersSeeEveryEventOfConcurrentUploadsInOneO
     }
   };
   std::vector<std::future<void>> uploads;
-  for (const SessionId first_id : {0, 1, 2}) uploads.push_back(std::async(std::launch::async, upload_sessions, first_id));
+  for (const SessionId first_id : {0, 1, 2})
+    uploads.push_back(std::async(std::launch::async, upload_sessions, first_id));
   auto other_events = std::async(std::launch::async, read_all_events);
   const auto events = read_all_events();
   for (std::future<void>& upload : uploads) upload.get();
