@@ -1,4 +1,4 @@
-foreach(name ledger_cost ledger_history)
+foreach(name ledger_cost ledger_history ledger_shift)
   add_executable(${name} ${name}.cc)
   target_link_libraries(${name} PRIVATE vuora_gateway_archive)
 endforeach()
@@ -29,5 +29,5 @@ if(VUORA_BUILD_BENCHMARKS)
 
   add_custom_target(benchmark_programs)
   add_dependencies(benchmark_programs vuora vuora-lab vuora_endpoint_api peer_benchmark
-                   bad_peer_latency fleet_sessions frame_cost ledger_cost ledger_history security_cost)
+                   bad_peer_latency fleet_sessions frame_cost ledger_cost ledger_history ledger_shift security_cost)
 endif()
