@@ -51,8 +51,9 @@ def measure_growth(url: str) -> None:
     sql = "SELECT pg_database_size(current_database()), pg_current_wal_lsn() - '0/0'"
     before = run_sql(url, sql).split("|")
     delivered_sizes = upload_gateway(url, 0, 1)
+    after = run_sql(url, sql).split("|")
     scale = FLEET_SESSION_COUNT / GATEWAY_SESSION_COUNT / 1e9
-    size_gb, wal_gb = ((int(new) - int(old)) * scale for old, new in zip(before, run_sql(url, sql).split("|")))
+    size_gb, wal_gb = ((int(new) - int(old)) * scale for old, new in zip(before, after, strict=True))
     for start, end in RANGES:
         time_range(url, delivered_sizes, start, end)
     print(f"for {FLEET_SESSION_COUNT} sessions: {size_gb:.2f} GB of growth, {wal_gb:.1f} GB of WAL")
@@ -65,7 +66,7 @@ def fill_archive(url: str, directory: Path, gateway_count: int) -> list[int]:
             parts = list(pool.map(lambda gateway_id: upload_gateway(url, gateway_id, 60), range(gateway_count)))
         for sql in ("VACUUM (ANALYZE)", "CHECKPOINT"):
             run_sql(url, sql)
-        path.write_text(json.dumps([sum(sizes) for sizes in zip(*parts)]))
+        path.write_text(json.dumps([sum(sizes) for sizes in zip(*parts, strict=True)]))
     return [int(size) for size in json.loads(path.read_text())]
 
 

@@ -87,7 +87,9 @@ def test_query_has_the_current_counts_of_a_running_session(postgres, fleet, open
 def test_ledger_route_pages_through_the_rows_of_the_command(fleet, open_session):
     gateway, peer = gateways = fleet.start_gateways(2)
     for session_id in (1, 2, 3):
-        session = open_session(gateways, tokens=gateway.call_api("POST", "/v1/tokens", session_id=session_id, account="a&b"))
+        session = open_session(
+            gateways, tokens=gateway.call_api("POST", "/v1/tokens", session_id=session_id, account="a&b")
+        )
         session.wait_for_frames()
         session.close()
     peer.stop_process()
@@ -101,7 +103,15 @@ def test_ledger_route_pages_through_the_rows_of_the_command(fleet, open_session)
     assert len(rows) >= 3 and rows == gateway.run_command("ledger")
     by_minute = gateway.call_api("GET", "/v1/ledger?session_id=2&group_by=session,minute")["rows"]
     assert by_minute == gateway.run_command("ledger", "--session", 2, "--group-by", "session", "--history")
-    for query in ("limit=0", "after=zz", "after=00", "group_by=color", "from=never", "from=2027-01-02&to=2027-01-01", "x=1"):
+    for query in (
+        "limit=0",
+        "after=zz",
+        "after=00",
+        "group_by=color",
+        "from=never",
+        "from=2027-01-02&to=2027-01-01",
+        "x=1",
+    ):
         assert gateway.send_request("GET", f"/v1/ledger?{query}")[0] == 400, query
 
     peer.start_process()

@@ -7,7 +7,7 @@
 //   variant                        alternative index, then the value
 //   string, bytes, list, array     element count, then the elements
 //   struct                         its members, in declaration order
-//   extensible struct              size in bytes, then its members without the unset optionals and added fields at the end
+//   extensible struct              size in bytes, then its members without unset optionals or added fields at the end
 // Each alternative of a MessageVariant is extensible, and so is a struct that declares `kIsExtensible`. The decoder
 // skips members that it does not know, and leaves absent ones at their defaults.
 // An array accepts fewer elements than it holds, so an EnumArray stays readable after its enumeration grows.
