@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -64,10 +65,27 @@ def fill_archive(url: str, directory: Path, gateway_count: int) -> list[int]:
     if not path.exists():
         with ThreadPoolExecutor(gateway_count) as pool:
             parts = list(pool.map(lambda gateway_id: upload_gateway(url, gateway_id, 60), range(gateway_count)))
-        for sql in ("VACUUM (ANALYZE)", "CHECKPOINT"):
-            run_sql(url, sql)
+        run_sql(url, "VACUUM (ANALYZE)")
         path.write_text(json.dumps([sum(sizes) for sizes in zip(*parts, strict=True)]))
     return [int(size) for size in json.loads(path.read_text())]
+
+
+@contextlib.contextmanager
+def run_server(directory: Path) -> Iterator[str]:
+    """Yields the URL of a server whose data is kept in `directory`. The service itself needs an empty one."""
+    (directory / "postgres").mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=directory) as name:
+        paths = [(directory / part, Path(name) / part) for part in ("postgres/data", "pgpass")]
+        with contextlib.closing(ExternalService("archive", Path(name))) as server:
+            if (directory / "pgpass").exists():
+                server.apply_action("wipe")
+                for saved_path, path in paths:
+                    saved_path.replace(path)
+                server.apply_action("start")
+            yield server.urls[0]
+            run_sql(server.urls[0], "CHECKPOINT")
+        for saved_path, path in paths:
+            path.replace(saved_path)
 
 
 def main() -> None:
@@ -79,7 +97,7 @@ def main() -> None:
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         directory = arguments.directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        url = stack.enter_context(contextlib.closing(ExternalService("archive", directory / "postgres"))).urls[0]
+        url = stack.enter_context(run_server(directory))
         if arguments.action == "growth":
             measure_growth(url)
             return

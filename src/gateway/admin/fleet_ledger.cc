@@ -94,7 +94,7 @@ LedgerGroups run_fleet_query(LedgerQuery query, const LedgerFleet& fleet) {
   check_previous_archives(query.sources.archive, query.sources.get_sql_options(), {&fleet.data_directory, 1});
   std::set<std::string> gaps;
   for (const auto& [id, gap] : find_gaps(query, results)) {
-    if (id == fleet.local_id && !results.by_gateway[id].has_answered && has_ledger_directory(fleet.data_directory)) {
+    if (id == fleet.local_id && has_ledger_directory(fleet.data_directory)) {
       query.sources.data_directories = {fleet.data_directory};
     } else {
       gaps.insert(gap);

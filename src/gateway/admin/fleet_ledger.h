@@ -12,7 +12,7 @@ struct LedgerFleet {
   /// The archive names the others that have used it.
   std::vector<FleetMember> gateways;
   GatewayId local_id = 0;
-  /// That of gateway `local_id`. It is read in place of the gateway's upload if the gateway does not answer.
+  /// That of gateway `local_id`. It is read in place of the gateway's upload if that fails.
   std::filesystem::path data_directory;
   /// Throws PeerReplyError if the gateway answers with an error, and any other std::exception if it does not answer.
   std::function<UploadReply(const FleetMember&, const UploadRequest&)> request_upload;

@@ -47,7 +47,7 @@ class FleetLedgerTest : public testing::Test {
     const std::scoped_lock lock(mutex_);
     called_ids_.insert(id);
     if (silent_ids_.contains(id)) throw std::runtime_error("unreachable");
-    if (id == 1 && !reply_error_.empty()) throw PeerReplyError(reply_error_);
+    if (id == failing_id_) throw PeerReplyError("no path to the archive");
     SqlArchive archive(id == 1 ? peer_location_ : location_, {.is_writer = true});
     archive.write_batch(id, std::exchange(pending_entries_[id], {}), {});
     archive.write_receipt(id, ++receipt_);
@@ -80,7 +80,7 @@ class FleetLedgerTest : public testing::Test {
   std::set<GatewayId> listed_ids_{0, 1, 2};
   std::set<GatewayId> silent_ids_{1};
   std::set<GatewayId> called_ids_;
-  std::string reply_error_;
+  std::optional<GatewayId> failing_id_;
   std::map<GatewayId, std::vector<LedgerEntry>> pending_entries_;
   std::uint64_t segment_count_ = 0;
   std::uint64_t receipt_ = 0;
@@ -121,6 +121,13 @@ TEST_F(FleetLedgerTest, LocalGatewayThatIsDownIsReadFromItsDirectory) {
   EXPECT_EQ(query_sent(), make_traffic(10));
   write_file_atomically(path, read_file(path) + "damage of some length");
   expect_gap({}, path);
+}
+
+TEST_F(FleetLedgerTest, LocalGatewayThatCannotUploadIsReadFromItsDirectory) {
+  silent_ids_.clear();
+  failing_id_ = 0;
+  write_log(0, {make_final_entry(10)}, false);
+  EXPECT_EQ(query_sent(), make_traffic(10));
 }
 
 TEST_F(FleetLedgerTest, ArchiveAloneFailsForARangeThatAGatewayHasNotUploaded) {
@@ -248,7 +255,7 @@ TEST_F(FleetLedgerTest, WipedArchiveDoesNotBookALateHandoverOfAnExpiredConnectio
 TEST_F(FleetLedgerTest, ErrorReplyIsAGapWhateverProgressTheArchiveRecords) {
   silent_ids_.clear();
   archive_.write_progress(1, {kFirstMinute + 1min, true});
-  reply_error_ = "no path to the archive";
+  failing_id_ = 1;
   expect_gap({}, "gateway 1 (no path to the archive)");
 }
 
