@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <poll.h>
 
+#include <future>
+
 #include "lab/runner/host_connection.h"
 #include "platform/io/clock.h"
 #include "platform/io/tcp_socket.h"
@@ -16,7 +18,16 @@ constexpr Duration kPeerTimeout = 10min;
 constexpr Duration kHostSilenceTimeout = 60s;
 /// The sample with the shortest round trip is used.
 constexpr int kClockSampleCount = 32;
+/// One host at a time took 24 s for 240 hosts.
+constexpr std::size_t kParallelClockCount = 16;
 constexpr std::size_t kReadSize = 256'000;
+
+void answer_clock_requests(HostChannel& channel) {
+  for (int index = 0; index < kClockSampleCount; ++index) {
+    channel.receive_message<int>();
+    channel.send_message(get_monotonic_time());
+  }
+}
 
 }  // namespace
 
@@ -87,13 +98,15 @@ std::vector<std::size_t> HostGroup::list_live_hosts() {
 
 HostClockOffset HostGroup::measure_clock_offset() {
   if (is_first_host()) {
-    for (HostChannel& channel : channels_) {
-      use_channel(channel, [&] {
-        for (int index = 0; index < kClockSampleCount; ++index) {
-          channel.receive_message<int>();
-          channel.send_message(get_monotonic_time());
-        }
-      });
+    for (std::size_t begin = 0; begin < channels_.size(); begin += kParallelClockCount) {
+      std::vector<std::future<void>> results;
+      for (std::size_t index = begin; index < std::min(begin + kParallelClockCount, channels_.size()); ++index) {
+        const bool is_lost = is_lost_[channels_[index].get_peer_index()];
+        results.push_back(std::async(is_lost ? std::launch::deferred : std::launch::async, answer_clock_requests,
+                                     std::ref(channels_[index])));
+      }
+      for (std::size_t index = 0; index < results.size(); ++index)
+        use_channel(channels_[begin + index], [&] { results[index].get(); });
     }
     return {};
   }

@@ -107,27 +107,37 @@ std::optional<std::uint32_t> find_gateway_host(const Scenario& scenario, const S
   return (survivor == gateways.end() ? gateways.front() : *survivor) % host_count;
 }
 
-/// Divides the hosts without a gateway into pods, each of which takes the sessions of some gateways.
+/// Divides the hosts without a gateway into pods, each of which takes the sessions of some primaries. In one of several
+/// pods, the standby chooses the host, so that a failover adds no peer.
 class SpareHosts {
  public:
   SpareHosts(const Scenario& scenario, std::uint32_t host_count)
       : scenario_(scenario),
-        first_index_(scenario.cluster.gateway_count),
-        host_count_(host_count - std::min(host_count, first_index_)),
-        link_counts_(std::clamp(host_count_ / kPodHostCount, 1U, first_index_)) {}
+        gateway_count_(scenario.cluster.gateway_count),
+        host_count_(count_session_hosts(host_count - std::min(host_count, gateway_count_))),
+        link_counts_(std::max(std::min(host_count_, gateway_count_) / kPodHostCount, 1U)) {}
 
   std::uint32_t assign_host(const SessionPlan& session) {
     const auto pod_count = static_cast<std::uint32_t>(link_counts_.size());
-    const GatewayId gateway = scenario_.groups[session.group_index].gateway.value_or(
-        rank_session_gateways(session.session_id, scenario_.cluster.gateway_count).front());
-    const std::uint32_t pod_index = gateway % pod_count;
+    if (pod_count == 1) return gateway_count_ + (link_counts_.front()++ % host_count_);
+    const std::vector<GatewayId> ranking = rank_session_gateways(session.session_id, gateway_count_);
+    const GatewayId primary = scenario_.groups[session.group_index].gateway.value_or(ranking[0]);
+    const GatewayId standby = ranking[ranking[0] == primary ? 1 : 0];
+    const std::uint32_t pod_index = primary % pod_count;
     const std::uint32_t pod_size = (host_count_ - pod_index + pod_count - 1) / pod_count;
-    return first_index_ + pod_index + (link_counts_[pod_index]++ % pod_size * pod_count);
+    // Unless `pod_size` divides `gateway_count_`, a standby must alternate between hosts to load them evenly.
+    const std::uint32_t position = (standby + (link_counts_[pod_index]++ % pod_size * gateway_count_)) % pod_size;
+    return gateway_count_ + pod_index + (position * pod_count);
   }
 
  private:
+  /// The last host runs etcd and PostgreSQL, which need it for themselves in a large fleet.
+  static std::uint32_t count_session_hosts(std::uint32_t spare_count) {
+    return spare_count > kPodHostCount ? spare_count - 1 : spare_count;
+  }
+
   const Scenario& scenario_;
-  std::uint32_t first_index_;
+  std::uint32_t gateway_count_;
   std::uint32_t host_count_;
   std::vector<std::uint32_t> link_counts_;  // By pod.
 };

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <set>
 
 #include "core/session/endpoint/gateway_ranking.h"
@@ -50,26 +51,40 @@ groups = [
               testing::ElementsAre(3, 4, 5, 3, 4, 5));
 }
 
-TEST(HostPlacementTest, SpreadsSessionsOfEachGatewayOverOnePodOfSpareHosts) {
-  const Scenario scenario = parse_scenario(R"(
-duration_s = 10
-cluster.gateway_count = 30
-groups = [{name = "a", session_count = 7600, trace = "traces/idle.csv"}])");
-  const std::vector<std::uint32_t> hosts = compute_placement(scenario, 68, 4, NetworkMode::direct).session_hosts;
-  std::map<GatewayId, std::set<std::uint32_t>> hosts_by_gateway;
-  std::map<std::uint32_t, int> session_counts;
+/// Returns the two gateways that each session ranks highest, by the host of the session.
+std::map<std::uint32_t, std::multiset<GatewayId>> list_gateways_by_host(GatewayId gateway_count,
+                                                                        std::uint32_t host_count) {
+  const Scenario scenario =
+      parse_scenario("duration_s = 10\ncluster.gateway_count = " + std::to_string(gateway_count) +
+                     "\ngroups = [{name = 'a', session_count = 24000, trace = 'traces/idle.csv'}]");
+  const auto hosts = compute_placement(scenario, host_count, 4, NetworkMode::direct).session_hosts;
+  std::vector<GatewayId> gateways(gateway_count);
+  std::iota(gateways.begin(), gateways.end(), 0);
+  std::map<std::uint32_t, std::multiset<GatewayId>> gateways_by_host;
   for (SessionId session_id = 0; session_id < hosts.size(); ++session_id) {
-    GatewayId primary = 0;
-    for (GatewayId gateway = 1; gateway < 30; ++gateway) {
-      if (compute_rendezvous_score(session_id, gateway) > compute_rendezvous_score(session_id, primary))
-        primary = gateway;
-    }
-    hosts_by_gateway[primary].insert(hosts[session_id]);
-    ++session_counts[hosts[session_id]];
+    std::ranges::partial_sort(gateways, gateways.begin() + 2, std::greater{},
+                              [&](GatewayId gateway) { return compute_rendezvous_score(session_id, gateway); });
+    gateways_by_host[hosts[session_id]].insert({gateways[0], gateways[1]});
   }
-  using testing::AllOf, testing::Each, testing::Ge, testing::Le, testing::Pair;
-  EXPECT_THAT(hosts_by_gateway, Each(Pair(testing::_, testing::SizeIs(AllOf(Ge(12), Le(13))))));
-  EXPECT_THAT(session_counts, AllOf(testing::SizeIs(38), Each(Pair(AllOf(Ge(30), Le(67)), AllOf(Ge(180), Le(220))))));
+  return gateways_by_host;
+}
+
+TEST(HostPlacementTest, ConnectsEachSpareHostToFewPrimariesAndStandbys) {
+  const auto gateways_by_host = list_gateways_by_host(48, 97);
+  EXPECT_EQ(gateways_by_host.size(), 48);
+  for (const auto& [host_index, gateways] : gateways_by_host)
+    EXPECT_LE(std::set(gateways.begin(), gateways.end()).size(), 12 + 4) << host_index;
+}
+
+TEST(HostPlacementTest, LoadsSpareHostsEvenlyAndLeavesLastOneToServices) {
+  for (const auto& [gateway_count, host_count] : {std::pair(48U, 97U), {30U, 69U}, {2U, 43U}, {4U, 20U}}) {
+    const auto gateways_by_host = list_gateways_by_host(gateway_count, host_count);
+    EXPECT_EQ(gateways_by_host.begin()->first, gateway_count);
+    EXPECT_EQ(gateways_by_host.rbegin()->first, host_count - 2);
+    const double mean_count = 2.0 * 24'000 / (host_count - gateway_count - 1);
+    for (const auto& [host_index, gateways] : gateways_by_host)
+      EXPECT_LT(static_cast<double>(gateways.size()), 1.2 * mean_count) << gateway_count << ", " << host_index;
+  }
 }
 
 TEST(HostPlacementTest, KeepsSharedLinkInOneProcessWithoutRelay) {
