@@ -15,7 +15,7 @@ FRAME_TRACE_DIRECTORY = Path(__file__).resolve().parents[1] / "data" / "traces"
 DURATION_S = 120
 VARIANTS = {
     "estimator": ["dispersion", "delay_gradient"],
-    "repair": ["adaptive_parity", "retransmission", "fixed_parity"],
+    "repair": ["adaptive_parity", "retransmission", "fixed_parity", "burst_parity"],
 }
 FIGURES = [
     ("picture", "smooth_percent"),

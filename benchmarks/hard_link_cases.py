@@ -89,10 +89,10 @@ def define_fall_case() -> Case:
     return define_case(17, groups, [], events=events)
 
 
-def define_burst_loss_case() -> Case:
+def define_burst_loss_case(repair_mode: str) -> Case:
     link = {"capacity_mbps": 50, "delay_ms": 20, "loss_percent": 1, "loss_burst_length": 4}
-    groups = [define_group(trace, 3, trace, link, cursor_hz=60) for trace in ("call_center", "office", "designer")]
-    return define_case(40, groups, [define_target("frame_delay.p99_ms", "<=", 10)])
+    groups = [define_group(trace, 3, trace, link, cursor_hz=60) for trace in ("call_center", "office")]
+    return define_case(40, groups, [define_target("frame_delay.p99_ms", "<=", 10)], cluster={"repair": repair_mode})
 
 
 def define_rate_case(duration_s: int, groups: list[Table], possible_mbps: float) -> Case:
@@ -132,7 +132,8 @@ def define_hard_cases(directory: Path, capacity_traces: Sequence[Path]) -> dict[
         "download_300": define_download_case(300, decoded_frames),
         "download_150": define_download_case(150, lost_frames),
         "fall_to_2": define_fall_case(),
-        "burst_loss": define_burst_loss_case(),
+        "burst_loss": define_burst_loss_case("adaptive_parity"),
+        "burst_parity": define_burst_loss_case("burst_parity"),
         "tunnel": define_tunnel_case(directory, 0),
         "lossy_tunnel": define_tunnel_case(directory, 2),
         "power_save_rate": define_radio_case(

@@ -5,6 +5,6 @@
 namespace vuora {
 
 /// Every mode retransmits what its parity does not replace.
-VUORA_ENUM(RepairMode, adaptive_parity, retransmission, fixed_parity);
+VUORA_ENUM(RepairMode, adaptive_parity, retransmission, fixed_parity, burst_parity);
 
 }  // namespace vuora

@@ -29,6 +29,11 @@ constexpr std::size_t kLossMeasurementFragmentCount = 1'500;
 constexpr WireRate kLightFlowRate = WireRate::from_mbps(8);
 constexpr double kLightFlowUtilization = 0.5;
 constexpr double kMaxLightWireRatio = 1.85;
+/// In `burst_parity`, these replace that rate and ratio if losses come in bursts. The fit of so few bursts is often too
+/// low, so the target is lower too.
+constexpr WireRate kBurstLightFlowRate = WireRate::from_mbps(16);
+constexpr double kMaxBurstWireRatio = 5;
+constexpr double kBurstFrameFailureRate = 0.0005;
 /// From about 4% of independent loss, a small frame needs more than one parity fragment, and that ratio grows.
 constexpr double kWireRatioPerLossRate = 22;
 /// Parity per frame byte for other flows: what they pay from their video if a retransmission is fast, slow or
@@ -132,7 +137,7 @@ FrameCoding RepairPolicy::plan_frame(std::size_t body_size, std::size_t max_frag
   FrameCoding coding{.layout = plain_layout};
   if (mode_ == RepairMode::fixed_parity) {
     coding.parity_count = (coding.layout.get_data_count() + kFixedDataPerParity - 1) / kFixedDataPerParity;
-  } else if (mode_ == RepairMode::adaptive_parity) {
+  } else if (is_adaptive()) {
     if (const std::optional<FrameCoding> robust_coding = find_robust_coding(plain_layout, conditions)) {
       coding = *robust_coding;
     } else if (is_path_lossy() || is_unrepairable(conditions)) {
@@ -141,7 +146,7 @@ FrameCoding RepairPolicy::plan_frame(std::size_t body_size, std::size_t max_frag
   }
   const auto parity_size = static_cast<double>(coding.parity_count * coding.layout.get_fragment_size());
   // Parity for losses that are only assumed comes from the unused rate, and must not lower the encoder's target.
-  const bool is_assumed = mode_ == RepairMode::adaptive_parity && !is_path_lossy();
+  const bool is_assumed = is_adaptive() && !is_path_lossy();
   const double max_ratio =
       is_assumed ? 0 : std::max(get_repair_target(conditions).parity_ratio, kSlowRepairParityRatio);
   const double max_proportional_size = max_ratio * static_cast<double>(body_size);
@@ -159,9 +164,12 @@ double RepairPolicy::compute_parity_allowance(const FragmentLayout& layout, cons
     return static_cast<double>(((rate - data_rate) * frame_interval).count);
   };
   const bool is_loss_independent = loss_model_.compute_continuation_rate() < kMaxSpareContinuationRate;
-  const WireRate light_rate = std::min(kLightFlowRate, conditions.available_rate * kLightFlowUtilization);
+  const WireRate light_rate = std::min(covers_bursts() ? kBurstLightFlowRate : kLightFlowRate,
+                                       conditions.available_rate * kLightFlowUtilization);
   double max_wire_ratio = kMaxLightWireRatio;
-  if (is_unrepairable(conditions) && is_path_lossy()) {
+  if (covers_bursts()) {
+    max_wire_ratio = kMaxBurstWireRatio;
+  } else if (is_unrepairable(conditions) && is_path_lossy()) {
     max_wire_ratio = 2 * kMaxLightWireRatio;
   } else if (is_loss_independent) {
     max_wire_ratio = std::clamp(1 + (kWireRatioPerLossRate * loss_model_.get_loss_rate()), kMaxLightWireRatio,
@@ -179,6 +187,11 @@ double RepairPolicy::compute_parity_allowance(const FragmentLayout& layout, cons
                    std::min((body_size * max_wire_ratio) - data_size, compute_unused_size(light_rate))});
 }
 
+bool RepairPolicy::covers_bursts() const {
+  return mode_ == RepairMode::burst_parity && is_path_lossy() &&
+         loss_model_.compute_continuation_rate() >= kMaxSpareContinuationRate;
+}
+
 LossParameters RepairPolicy::predict_losses(const RepairConditions& conditions) const {
   const double loss_rate = loss_model_.get_loss_rate();
   if (!is_unrepairable(conditions)) return {loss_rate, loss_model_.compute_continuation_rate()};
@@ -192,7 +205,8 @@ FrameCoding RepairPolicy::plan_adaptive_parity(const FragmentLayout& plain_layou
   if (is_unrepairable(conditions)) unrepairable_fragment_count_ += plain_layout.get_data_count();
   const LossParameters losses = predict_losses(conditions);
   if (losses.loss_rate == 0) return {.layout = plain_layout};
-  const double target_failure_rate = get_repair_target(conditions).failure_rate;
+  const double target_failure_rate =
+      std::min(get_repair_target(conditions).failure_rate, covers_bursts() ? kBurstFrameFailureRate : 1);
   const double min_byte_cost = target_failure_rate / kBytesPerTargetFailureRate;
   byte_cost_ = std::clamp(byte_cost_, min_byte_cost, kMaxByteCost);
   const FrameCoding coding = find_cheapest_coding(plain_layout, conditions, losses, target_failure_rate, byte_cost_);
@@ -204,7 +218,7 @@ FrameCoding RepairPolicy::plan_adaptive_parity(const FragmentLayout& plain_layou
 }
 
 bool RepairPolicy::should_duplicate(bool is_repeated, const RepairConditions& conditions) const {
-  return mode_ == RepairMode::adaptive_parity && loss_model_.get_loss_rate() < kMaxDuplicationLossRate &&
+  return is_adaptive() && loss_model_.get_loss_rate() < kMaxDuplicationLossRate &&
          (is_repeated || is_last_round(conditions));
 }
 

@@ -51,6 +51,11 @@ class RepairPolicy {
   /// Buys one parity fragment for a failure rate of about 0.15%.
   static constexpr double kInitialByteCost = 1e-6;
 
+  [[nodiscard]] bool is_adaptive() const {
+    return mode_ == RepairMode::adaptive_parity || mode_ == RepairMode::burst_parity;
+  }
+  /// Returns whether a light flow now gets enough parity for a whole burst of losses.
+  [[nodiscard]] bool covers_bursts() const;
   /// Returns the wire bytes of parity that a frame earns, `frame_interval` after the previous one.
   [[nodiscard]] double compute_parity_allowance(const FragmentLayout& layout, const RepairConditions& conditions,
                                                 Duration frame_interval) const;

@@ -12,6 +12,8 @@ struct TransportConfig {
   /// `retransmission` saves the parity bytes, and suits metered links; it is off because each loss then costs a round
   /// trip. `fixed_parity` also spares heavy flows that round trip, and suits long lossy paths with spare capacity; it
   /// is off because it costs over 20% on clean links too. See journal/repair.md.
+  /// `burst_parity` lowers a light flow's p99 under bursts of loss from a round trip to under 10 ms, and suits
+  /// unmetered links; it is off because such a flow then sends about four times its payload. See journal/hard-links.md.
   RepairMode repair = RepairMode::adaptive_parity;
 };
 

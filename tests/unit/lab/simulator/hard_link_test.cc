@@ -1,6 +1,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
+#include <nlohmann/json.hpp>
+
 #include "support/simulated_run.h"
 
 namespace vuora {
@@ -66,6 +69,22 @@ TEST(HardLinkTest, FixedRateEncoderTakesNoQueueOfItsOwnForDownload) {
 
     EXPECT_THAT(run.get_failures(), testing::IsEmpty());
   }
+}
+
+TEST(HardLinkTest, BurstParitySparesLightFlowsTheRoundTrip) {
+  const SimulatedRun run(R"(
+    duration_s = 15
+    cluster = { repair = 'burst_parity' }
+    [[groups]]
+    name = 'agents'
+    session_count = 3
+    trace = 'traces/call_center.csv'
+    link = { delay_ms = 25, loss_percent = 2, loss_burst_length = 2 })");
+  const auto summary = nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
+
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  EXPECT_LT(summary["frame_delay"][0]["p99_ms"].get<double>(), 10);
+  EXPECT_LT(summary["traffic"][0]["wire_per_payload"].get<double>(), 4);
 }
 
 }  // namespace
