@@ -33,8 +33,6 @@ constexpr Duration kMaxPeakRateWindow = 30s;
 /// Averaging moves the rate by less than these factors in one report, so a larger change is a measurement.
 constexpr double kMeasuredFallRatio = 0.9;
 constexpr double kMeasuredRiseRatio = 1 / 0.95;
-/// After a missed cycle of holds, the peak rate approaches this multiple of the delivery rate.
-constexpr double kHeldRateGain = 1.3;
 /// A dip has ended at this fraction of the earlier rate, which may have been too high.
 constexpr double kRegainedFraction = 0.8;
 /// Limits the padding of a rise test.
@@ -182,7 +180,9 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
                                     ? budget.delivery_rate
                                     : std::min(covered_rate_.get_rate(), budget.delivery_rate / kMeasuredFallRatio);
   // `carried_rate` counts by send times, so it includes the bytes that are queued.
-  const double carried_gain = rate / std::max(carried_rate, kMinCapacity) *
+  // Behind a radio's holds, the encoder's target keeps headroom, so no flow could prove the rate itself.
+  const WireRate usable_rate = delays.get_jitter() > kMaxTargetJitter ? decision.content_rate : rate;
+  const double carried_gain = usable_rate / std::max(carried_rate, kMinCapacity) *
                               (1 + (to_seconds(delays.get_queue_delay()) / to_seconds(2 * kReactionDelay)));
   if (has_no_queue) unproven_gain_ = std::clamp(carried_gain, 1.0, unproven_gain_);
   if (has_no_queue && delays.get_jitter() < kMaxTargetJitter && carried_rate > rate) {
@@ -193,7 +193,6 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
   // Jitter hides a rise from frames that are too short to measure it, so a flow that fills its rate tries a higher one.
   const double min_fraction = is_undelayed && may_follow_dip() ? kLimitedFraction / 2 : kLimitedFraction;
   const bool is_rate_filled = budget.delivery_rate > decision.content_rate * min_fraction && rate < budget.share_limit;
-  const bool is_trial_safe = delays.get_jitter() < kMaxTargetJitter || decision.content_rate < kLightFlowRateLimit * 2;
   // So does a bucket that the link may have. Such frames count as measurements, but bound the rate only from below.
   if (has_no_queue && is_undelayed) undelayed_duration_ += std::min(interval, kReactionDelay);
   if (!is_rate_filled) undelayed_duration_ = {};
@@ -201,7 +200,7 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
   // A gain over kPeakPacingGain raises the pacing rate, which a past peak of `carried_rate` does not justify.
   const double max_growth =
       std::max(kPeakPacingGain / unproven_gain_, kMaxUnprovenGain / std::max(unproven_gain_, carried_gain));
-  if (is_rate_filled && is_trial_safe && max_growth > 1 && is_unbounded && (has_no_queue || budget.is_competing)) {
+  if (is_rate_filled && max_growth > 1 && is_unbounded && (has_no_queue || budget.is_competing)) {
     const double factor = std::exp2(
         std::min(to_seconds(undelayed_duration_) / to_seconds(kGrowthDoublingTime), std::log2(kMaxGrowthFactor)));
     filter_.set_rate(rate * std::min(1 + (growth * factor), max_growth));
@@ -264,10 +263,6 @@ void PeakRateController::revert_unproven_growth(WireRate delivery_rate) {
   // `delivery_rate` counts by send times, so it includes what has built the queue.
   filter_.set_rate(std::clamp(delivery_rate, proven_rate, get_rate()));
   unproven_gain_ = std::max(get_rate() / proven_rate, 1.0);
-}
-
-void PeakRateController::handle_missed_hold_cycle(WireRate delivery_rate) {
-  filter_.set_rate(std::clamp(delivery_rate * kHeldRateGain, get_rate() * kLimitedFraction, get_rate()));
 }
 
 WireRate PeakRateController::compute_pacing_rate(const BudgetStatus& budget, const RateDecision& decision,

@@ -70,8 +70,6 @@ class PeakRateController {
   }
   /// Measures a new path once more if it seems shaped, provided that the settling time permits it.
   void verify_startup_shaper(Timestamp now);
-  /// Call when a radio's hold has released less than the flow had queued.
-  void handle_missed_hold_cycle(WireRate delivery_rate);
   /// Sets `peak_rate`, `unproven_gain`, `max_peak_rate`, `shaper_rate`, `pacing_rate` and `max_own_queue`.
   /// `own_delay` is the queue that the flow's own bytes explain.
   void update_decision(RateDecision& decision, const DelayEstimator& delays, const BudgetStatus& budget,

@@ -287,7 +287,6 @@ void RateController::apply_holds(const DeliverySample& sample) {
   const Duration delay = delays_.compute_excess_delay(sample.first_send_time, sample.arrival_time);
   if (jitter > kMaxTargetJitter && !is_competing() && !share_.is_held() &&
       delay > std::max(kMaxHeldDelay, jitter + kShortQueue)) {
-    peak_.handle_missed_hold_cycle(share_.get_max_delivery_rate());
     share_.handle_overflow();
   }
 }

@@ -71,6 +71,14 @@ TEST(HardLinkTest, FixedRateEncoderTakesNoQueueOfItsOwnForDownload) {
   }
 }
 
+TEST(HardLinkTest, RateGrowsBehindRadioThatSleeps) {
+  // The link carries 11.8 Mbps.
+  const SimulatedRun run(format_link_scenario(25, "capacity_mbps = 100, hold_ms = 90, hold_interval_ms = 102"));
+
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  EXPECT_GT(compute_decoded_mbps(run, 15s, 25s), 5);
+}
+
 TEST(HardLinkTest, BurstParitySparesLightFlowsTheRoundTrip) {
   const SimulatedRun run(R"(
     duration_s = 15
