@@ -32,6 +32,7 @@ class Case:
     duration_s: int = 40
     dip: CapacityDip | None = None
     is_static: bool = False
+    blocks_udp: bool = False
     max_mbps: float = 12
     kill_s: int | None = None  # When the first session's gateway is killed.
     shared_uplink_mbps: int | None = None  # If set, all sessions use one gateway with this uplink.
@@ -78,4 +79,8 @@ BROWSER_CASES = {
     "many": Case(LinkSettings(), session_count=200, duration_s=20, max_mbps=1.5, shared_uplink_mbps=1_000),
     "overload": Case(LinkSettings(), session_count=400, duration_s=20, max_mbps=2, shared_uplink_mbps=600),
 }
-ALL_CASES = CASES | BROWSER_CASES
+# For the system `vuora` alone.
+TUNNEL_CASES = {
+    f"tunnel_{name}": dataclasses.replace(BROWSER_CASES[name], blocks_udp=True) for name in ("clean_25", "loss_25")
+}
+ALL_CASES = CASES | BROWSER_CASES | TUNNEL_CASES

@@ -51,6 +51,9 @@ def measure_run(system: str, case_name: str, program_directory: Path, directory:
         browser_indexes = range(0, 0 if system == "native" else case.session_count, 2 if system == "mixed" else 1)
         sessions = WebSocketSessions(case, links[0], directory, program, browser_indexes)
     client = links[-1]
+    if case.blocks_udp:
+        rules = "table ip firewall { chain udp_drops { type filter hook forward priority 1; meta l4proto udp drop; }; }"
+        client.middle.run_program("nft", rules)
     counted_links = [] if case.shared_uplink_mbps else links
 
     start_time = time.monotonic() + START_DELAY_S + case.session_count * PROCESS_START_S

@@ -36,8 +36,9 @@ struct DeliveryReport {
   WireBytes in_flight_size;  // Of the datagrams that no report has covered yet.
   Duration return_delay{};   // Of the report itself, less the unknown clock offset.
   Duration reordering{};     // By which a recent datagram followed one that was sent after it.
-  bool ends_train = false;   // No later datagram of the last sample's train is in flight.
-  bool ends_probe = false;   // No datagram of a capacity probe is unsent or in flight.
+  bool is_tunnelled = false;
+  bool ends_train = false;  // No later datagram of the last sample's train is in flight.
+  bool ends_probe = false;  // No datagram of a capacity probe is unsent or in flight.
 };
 
 }  // namespace vuora

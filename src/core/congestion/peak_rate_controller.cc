@@ -159,7 +159,7 @@ WireBytes PeakRateController::continue_probing(const DeliveryReport& report, con
                             : prober_.get_proven_rate();
   filter_.set_rate(rate > WireRate{} ? rate : kLightFlowRateLimit);
   is_probing_ = false;
-  is_startup_test_due_ = delays.get_reordering() > 0ns;
+  is_startup_test_due_ = delays.get_reordering() > 0ns || report.is_tunnelled;
   if (is_startup_test_due_) rise_tester_.schedule_test(report_time_);
   if (saturated_rate == WireRate{})
     bucket_tester_.schedule_test(min_line_rate_, report_time_ + remaining_time, report_time_);

@@ -124,7 +124,7 @@ class PeakRateController {
   bool is_probing_ = false;
   bool has_fallen_ = false;
   bool has_verified_shaper_ = false;
-  bool is_startup_test_due_ = false;  // Reordering has hidden the capacity from the first trains.
+  bool is_startup_test_due_ = false;  // Reordering or TCP's slow start hid the capacity from the first trains.
 };
 
 }  // namespace vuora

@@ -111,6 +111,7 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
                                 .in_flight_size = (counters_.sent - feedback.counters.covered).wire_bytes,
                                 .return_delay = arrival_time - feedback.report_time,
                                 .reordering = std::chrono::microseconds{feedback.reordering_us.value_or(0)},
+                                .is_tunnelled = status_.route.is_tunnelled,
                                 .ends_train = digest.ends_train,
                                 .ends_probe = queue_.is_probe_complete()};
     queue_.push_probes(controller_->handle_report(report, now), now);
