@@ -4,13 +4,14 @@
 #include <cmath>
 #include <utility>
 
+#include "core/congestion/pacing_limits.h"
+
 namespace vuora {
 namespace {
 
 // Queue delays, beyond the jitter.
 
-/// The link is saturated above the first, and a window limits the flow above the second.
-constexpr Duration kSaturatedQueueDelay = 3ms;
+/// A window limits the flow above this.
 constexpr Duration kWindowQueueDelay = 14ms;
 /// A longer queue is more than other flows' frames, so it also lowers a share that the flow does not use.
 constexpr Duration kStandingQueueDelay = 40ms;
@@ -26,8 +27,6 @@ constexpr int kArrivalJitterFactor = 4;
 constexpr Duration kMaxArrivalGap = 30ms;
 /// The time constant of the fastest fall of the share, which limits the cost of a false sign of saturation.
 constexpr Duration kShareFallTime = 150ms;
-/// Carries a call and a cursor.
-constexpr WireRate kMinShare = WireRate::from_mbps(0.35);
 
 // Draining a queue.
 
@@ -90,13 +89,9 @@ constexpr Duration kOverflowMemory = 10s;
 /// Flows that all follow their arrival rate drain kMinDrainProgress in a third of this time.
 constexpr Duration kDrainProgressTimeout = 800ms;
 constexpr Duration kMinDrainProgress = 15ms;
-/// A loss-based flow refills the queue sooner.
-constexpr Duration kQueueRefillTime = 1500ms;
 /// An encoder that ignores its target loses its picture if it yields to such a flow, so it keeps this share, or the
 /// peak rate if that is lower.
 constexpr WireRate kCompetitionShare = WireRate::from_mbps(8);
-/// That flow's bursts can bias the peak rate far too low, so it is at least that of the slowest link of promise 5.
-constexpr WireRate kMinCompetitionPeakRate = WireRate::from_mbps(4);
 /// Trains above the peak rate reveal a higher one.
 constexpr double kCompetitionPacingGain = 1.15;
 
@@ -152,7 +147,7 @@ void BacklogRegulator::add_report(const DeliveryReport& report, const DelayEstim
     if (has_whole_link && !is_policed()) share_ = std::max(share_, peak_rate_);
     grow_share(response_time, interval);
   }
-  share_ = std::max(std::min(share_, peak_rate_ * (is_share_used ? kMakeUpPacingGain : 1)), kMinShare);
+  share_ = std::max(std::min(share_, peak_rate_ * (is_share_used ? kMakeUpPacingGain : 1)), kMinBudget);
 }
 
 void BacklogRegulator::forget_congestion() {
@@ -166,7 +161,7 @@ void BacklogRegulator::handle_failed_recovery(const DelayEstimator& delays, Time
   if (foreign_delay - delays.get_jitter() < kSaturatedQueueDelay) return;
   share_ = std::max(share_, kCompetitionShare);
   arrivals_ = {};
-  competition_end_time_ = now + kQueueRefillTime;
+  competition_end_time_ = now + kCompetitionDuration;
 }
 
 void BacklogRegulator::update_decision(RateDecision& decision) const {
@@ -186,7 +181,8 @@ void BacklogRegulator::update_decision(RateDecision& decision) const {
 }
 
 WireRate BacklogRegulator::get_min_peak_rate(WireRate max_rate) const {
-  if (is_competing()) return std::min(share_, kMinCompetitionPeakRate);
+  // A loss-based flow's bursts can bias the peak rate far too low.
+  if (is_competing()) return std::min(share_, kMinResumeLinkRate);
   return is_link_underused_ ? std::min(share_, std::max(max_rate, trial_rate_)) : WireRate{};
 }
 
@@ -232,7 +228,7 @@ void BacklogRegulator::detect_standing_queue(Duration queue_delay, Duration roun
   if (age < kDrainProgressTimeout / 2) settled_share_ = std::min(share_, peak_rate_);
   const bool is_displaced = !is_share_used || share_ < settled_share_ * (1 - kLongDrainFraction);
   if (queue_delay > kStandingQueueDelay && (is_competing() || (age > kDrainProgressTimeout && is_displaced))) {
-    competition_end_time_ = report_time_ + kQueueRefillTime;
+    competition_end_time_ = report_time_ + kCompetitionDuration;
   } else if (overflow_.excess_count > kOverflowRunCount) {
     ignored_delay_ = {};  // It may be a full queue.
   } else if (max_queue_delay_ <= kStandingQueueDelay && age > kDrainProgressTimeout / 2) {

@@ -21,5 +21,19 @@ inline constexpr WireRate kFastLineRate = WireRate::from_mbps(400);
 inline constexpr Duration kMaxInstantDelay = 100us;
 /// The transmission of a smaller sample is too short to time on any link.
 inline constexpr WireBytes kMinTimedSize{500};
+/// The slowest link on which promise 5 holds.
+inline constexpr WireRate kMinResumeLinkRate = WireRate::from_mbps(4);
+/// Carries a call, a cursor and the smallest keyframe in time.
+inline constexpr WireRate kMinBudget = WireRate::from_mbps(0.35);
+/// Spans a dozen frames.
+inline constexpr Duration kDeliveryRateWindow = 200ms;
+/// A longer queue beyond the jitter is more than a single frame, so the link is saturated.
+inline constexpr Duration kSaturatedQueueDelay = 3ms;
+/// Flows that all yield to delay empty their queue sooner. A loss-based flow refills it sooner.
+inline constexpr Duration kCompetitionDuration = 1500ms;
+/// Neither noise nor a queue gives several measurements rates within this factor.
+inline constexpr double kExactRateRatio = 1.03;
+/// With a larger timing error, the delay of one datagram confirms no rate, and frames show no rise.
+inline constexpr Duration kMaxConfirmingError = 250us;
 
 }  // namespace vuora

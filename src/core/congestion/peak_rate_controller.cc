@@ -37,9 +37,7 @@ constexpr double kMeasuredRiseRatio = 1 / 0.95;
 constexpr double kRegainedFraction = 0.8;
 /// Limits the padding of a rise test.
 constexpr WireRate kMaxRiseTestRate = WireRate::from_mbps(100);
-/// With a smaller timing error, frames show a rise.
-constexpr Duration kMinHidingError = 250us;
-/// With less jitter, the short trains of PeakRateVerifier show it to a light flow at a lower cost.
+/// With less jitter, the short trains of PeakRateVerifier show a rise to a light flow at a lower cost.
 constexpr Duration kMinLightHidingJitter = 2ms;
 /// A link that was saturated within this time is still limiting the flow.
 constexpr Duration kShaperConfirmationAge = 500ms;
@@ -254,7 +252,7 @@ bool PeakRateController::needs_rise_test(const DelayEstimator& delays, const Bud
   if (rise_tester_.is_testing()) return true;
   const bool is_light = budget.delivery_rate * 4 < get_rate();
   const bool is_rise_hidden = is_light ? delays.get_jitter() > kMinLightHidingJitter && get_rate() * 2 < highest_rate_
-                                       : delays.get_timing_error() > kMinHidingError;
+                                       : delays.get_timing_error() > kMaxConfirmingError;
   return is_rise_hidden && delays.get_jitter() < kMaxTargetJitter && !has_other_flows(delays);
 }
 

@@ -23,13 +23,10 @@ constexpr Duration kEvidenceDuration = 25ms;
 constexpr double kRateTolerance = 1.01;
 /// One datagram of another flow stretches a short train by less than this.
 constexpr double kMinStretchRatio = 1.12;
-/// Noise does not give two segments, or this many intervals, rates within this factor.
+/// Noise does not give this many intervals rates within kExactRateRatio.
 constexpr int kMinEvenIntervalCount = 3;
-constexpr double kExactRateRatio = 1.03;
 /// A segment of this many timing errors shows any fall that matters.
 constexpr int kErrorsPerVerification = 5;
-/// With a larger timing error, the delay of one datagram confirms no rate.
-constexpr Duration kMaxConfirmingError = 250us;
 /// A bucket does not let this many consecutive trains start slowly, nor a few of them exactly at the estimated rate.
 constexpr int kMinSlowStartCount = 100;
 constexpr int kExactStartWeight = 10;

@@ -7,11 +7,6 @@
 namespace vuora {
 namespace {
 
-/// Carries a call, a cursor and the smallest keyframe in time.
-constexpr WireRate kMinBudget = WireRate::from_mbps(0.35);
-/// Spans a dozen frames.
-constexpr Duration kDeliveryRateWindow = 200ms;
-
 // Spending.
 
 /// The fraction of the available rate that an encoder should fill. The rest absorbs the variation of frame sizes.
@@ -30,8 +25,7 @@ constexpr Duration kVolatilityWindow = 18s;
 constexpr double kMinVolatility = 1.5;
 constexpr double kHeadroomPerVolatility = 0.15;
 constexpr double kMinVolatileUtilization = 0.6;
-/// The encoder slows down to drain a queue within kDrainDuration. A shorter one than this is a single frame.
-constexpr Duration kMinDrainedDelay = 3ms;
+/// The encoder slows down to drain a queue within this time.
 constexpr Duration kDrainDuration = 80ms;
 constexpr double kMinDrainFactor = 0.25;
 /// Two feedback intervals, so that one lost report stops nothing.
@@ -135,7 +129,6 @@ void RateController::handle_failed_recovery(Timestamp now) {
     return;
   // One expiring keyframe a second corrects a low first estimate too slowly, so it doubles unless a train has bounded
   // it.
-  constexpr WireRate kMinResumeLinkRate = WireRate::from_mbps(4);
   if (!peak_.is_shaped() && peak_.compute_upper_bound(delays_) > kMinResumeLinkRate) {
     peak_.limit_fall(std::min(peak_.get_rate() * 2, kMinResumeLinkRate));
   }
@@ -325,7 +318,7 @@ void RateController::update_rates(Duration queue_delay) {
   decision_.is_measured = !peak_.is_probing();
   decision_.has_standing_queue = is_competing();
   const Duration standing_delay = is_competing() ? standing_delay_.get_value() : 0ns;
-  const Duration excess_delay = queue_delay - standing_delay - kMinDrainedDelay - decision_.jitter;
+  const Duration excess_delay = queue_delay - standing_delay - kSaturatedQueueDelay - decision_.jitter;
   peak_.update_decision(decision_, delays_, get_budget_status(),
                         is_regulated() ? 0ns : std::min(excess_delay, queue_delay - decision_.foreign_queue_delay));
   if (peak_.is_probing()) {

@@ -13,8 +13,6 @@ constexpr Duration kMinStepDuration = 80ms;
 constexpr WireBytes kMinStepSize = kMinBucketSize * 20;
 /// A step that gains less has met the link's capacity.
 constexpr double kMinStepGain = 1.05;
-/// So has one that builds this queue beyond the jitter.
-constexpr Duration kMaxTestQueue = 3ms;
 /// Each report renews the padding, which lasts for this plus the jitter.
 constexpr Duration kPaddingDuration = 60ms;
 /// Within these limits, the pause between tests is a quarter of the time since the fall.
@@ -24,7 +22,7 @@ constexpr Duration kMaxTestInterval = 30s;
 }  // namespace
 
 WireRate RiseTester::add_report(const DeliveryReport& report, const DelayEstimator& delays, Timestamp now) {
-  if (delays.get_queue_delay() > kMaxTestQueue + delays.get_jitter() * 3 / 2) stop_test(now);
+  if (delays.get_queue_delay() > kSaturatedQueueDelay + delays.get_jitter() * 3 / 2) stop_test(now);
   if (!is_testing()) return {};
   for (const DeliverySample& sample : report.samples) {
     if (first_sample_) {

@@ -10,7 +10,6 @@ namespace {
 /// Neither jitter nor a queue gives this many of a window's fastest samples one rate, if their sizes differ.
 constexpr int kMinSerializationMatchCount = 8;
 constexpr int kSerializationWindowCount = 32;
-constexpr double kSerializationTolerance = 1.03;
 /// The base delay hides up to this much of a datagram's transmission.
 constexpr double kSerializationError = 1.08;
 
@@ -19,11 +18,11 @@ constexpr double kSerializationError = 1.08;
 bool SerializationMeter::add_sample(WireBytes size, Duration delay) {
   if (size < kMinTimedSize / 2 || size > kMinBucketSize) return false;
   const WireRate rate = delay > kMaxInstantDelay ? size / delay : kMaxCapacity;
-  if (rate > window_.rate * kSerializationTolerance || ++window_.sample_count > kSerializationWindowCount) {
+  if (rate > window_.rate * kExactRateRatio || ++window_.sample_count > kSerializationWindowCount) {
     previous_window_ = window_;
     window_ = {.rate = rate, .min_size = size, .max_size = size};
   }
-  if (rate * kSerializationTolerance < window_.rate) return false;
+  if (rate * kExactRateRatio < window_.rate) return false;
   window_.min_size = std::min(window_.min_size, size);
   window_.max_size = std::max(window_.max_size, size);
   return ++window_.match_count >= kMinSerializationMatchCount && window_.max_size >= window_.min_size * 5 / 4;

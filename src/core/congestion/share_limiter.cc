@@ -10,8 +10,6 @@ namespace {
 
 /// The feedback interval, the interval of rate targets and an encoder's lag.
 constexpr Duration kEncoderResponseTime = 120ms;
-/// Spans a dozen frames.
-constexpr Duration kMaxDeliveryRateWindow = 200ms;
 
 /// The target queue is this plus the time of kTargetBacklog at the flow's rate. A faster flow must yield first, because
 /// it takes more of the queue for its own.
@@ -24,9 +22,7 @@ constexpr Duration kToleratedDelay = 70ms;
 constexpr Duration kMinCongestionDuration = 20ms;
 /// A queue under this fraction of its maximum is draining, and needs no further cut.
 constexpr double kDrainingFraction = 0.85;
-/// Flows that all yield to delay empty their queue sooner. A loss-based flow refills it sooner.
-constexpr Duration kCompetitionDuration = 1500ms;
-/// It also fills more than this.
+/// A loss-based flow fills more of a queue than this.
 constexpr Duration kMinCompetingDelay = 15ms;
 
 /// A cut adds this to the reciprocal of the limit in Mbps, so a limit far above the others' falls to them in few cuts.
@@ -69,7 +65,7 @@ constexpr double kUntestedAgingFactor = 0.4;
 
 }  // namespace
 
-ShareLimiter::ShareLimiter() : max_delivery_rate_(kMaxDeliveryRateWindow) {}
+ShareLimiter::ShareLimiter() : max_delivery_rate_(kDeliveryRateWindow) {}
 
 void ShareLimiter::start_slowly(WireRate peak_rate) {
   limit_ = std::min(limit_, kSlowStartLimit);
@@ -78,7 +74,7 @@ void ShareLimiter::start_slowly(WireRate peak_rate) {
 
 void ShareLimiter::add_observation(const LinkObservation& link) {
   const Duration interval =
-      std::min(link.time - std::min(std::exchange(link_, link).time, link.time), kMaxDeliveryRateWindow);
+      std::min(link.time - std::min(std::exchange(link_, link).time, link.time), kDeliveryRateWindow);
   max_delivery_rate_.add_sample(link.delivery_rate, link.time);
   max_queue_delay_ = std::max(max_queue_delay_, link.queue_delay);
   ignored_delay_ = std::min(ignored_delay_, link.queue_delay);

@@ -22,9 +22,8 @@ constexpr int kErrorsPerPreciseTrain = 4;
 /// Jitter and batching merge arrivals, so this many separate ones, and one per millisecond or datagram, show a link
 /// without them.
 constexpr int kMinSeparateArrivalCount = 8;
-/// Only the link's own rate gives this many intervals between arrivals rates within this factor.
+/// Only the link's own rate gives this many intervals between arrivals rates within kExactRateRatio.
 constexpr int kMinMatchingIntervalCount = 3;
-constexpr double kMatchingRateRatio = 1.03;
 /// Enough for a picture. More would only add to the queue of a link that is already full.
 constexpr WireRate kMaxMatchedRate = WireRate::from_mbps(2);
 
@@ -64,11 +63,11 @@ void StartupProber::add_samples(std::span<const DeliverySample> samples, const D
 void StartupProber::match_interval(WireBytes size, Duration interval, Duration jitter) {
   if (size < kMinTimedSize || interval <= jitter) return;
   const WireRate rate = size / interval;
-  if (rate > interval_rate_ * kMatchingRateRatio) {
+  if (rate > interval_rate_ * kExactRateRatio) {
     interval_rate_ = rate;
     matching_interval_count_ = 0;
   }
-  if (rate * kMatchingRateRatio >= interval_rate_) ++matching_interval_count_;
+  if (rate * kExactRateRatio >= interval_rate_) ++matching_interval_count_;
 }
 
 WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
