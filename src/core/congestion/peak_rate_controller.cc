@@ -37,6 +37,8 @@ constexpr double kMeasuredRiseRatio = 1 / 0.95;
 constexpr double kRegainedFraction = 0.8;
 /// Limits the padding of a rise test.
 constexpr WireRate kMaxRiseTestRate = WireRate::from_mbps(100);
+/// Reordering ends about one test in twenty before the link's limit.
+constexpr int kReorderingTestCount = 3;
 /// With less jitter, the short trains of PeakRateVerifier show a rise to a light flow at a lower cost.
 constexpr Duration kMinLightHidingJitter = 2ms;
 /// A link that was saturated within this time is still limiting the flow.
@@ -125,13 +127,19 @@ void PeakRateController::add_report(const DeliveryReport& report, const DelayEst
     bucket_tester_.handle_fall();
     rise_tester_.schedule_test(now);
   }
+  if (delays.get_reordering() > 0ns && !std::exchange(has_reordered_, true)) {
+    due_test_count_ = kReorderingTestCount;
+    rise_tester_.schedule_test(now);
+  }
   const bool was_testing = rise_tester_.is_testing();
   if (const WireRate tested_rate = rise_tester_.add_report(report, delays, now);
       tested_rate > get_rate() / unproven_gain_) {
     filter_.set_rate(std::max(get_rate(), tested_rate));
     unproven_gain_ = get_rate() / tested_rate;
   }
-  if (was_testing && !rise_tester_.is_testing()) is_startup_test_due_ = false;
+  if (was_testing && !rise_tester_.is_testing()) {
+    due_test_count_ = rise_tester_.has_met_limit() ? 0 : std::max(due_test_count_ - 1, 0);
+  }
   highest_rate_ = std::max(highest_rate_, get_rate() / unproven_gain_);
   for (const DeliverySample& sample : report.samples) {
     if (!sample.is_probe && sample.size >= kMinTimedSize) frame_time_ = now;
@@ -157,8 +165,10 @@ WireBytes PeakRateController::continue_probing(const DeliveryReport& report, con
                             : prober_.get_proven_rate();
   filter_.set_rate(rate > WireRate{} ? rate : kLightFlowRateLimit);
   is_probing_ = false;
-  is_startup_test_due_ = delays.get_reordering() > 0ns || report.is_tunnelled;
-  if (is_startup_test_due_) rise_tester_.schedule_test(report_time_);
+  if (report.is_tunnelled) {
+    due_test_count_ = 1;
+    rise_tester_.schedule_test(report_time_);
+  }
   if (saturated_rate == WireRate{})
     bucket_tester_.schedule_test(min_line_rate_, report_time_ + remaining_time, report_time_);
   return {};
@@ -246,7 +256,7 @@ bool PeakRateController::needs_rise_test(const DelayEstimator& delays, const Bud
   if (is_shaped() || budget.is_unresponsive || budget.is_volatile || report_time_ > frame_time_ + 1s) return false;
   // Jitter also hides other flows' frames, so a share limit may be the only sign of flows that a test would displace.
   if (budget.share_limit < kMaxCapacity) return false;
-  if (is_startup_test_due_ && get_rate() < kMaxRiseTestRate)
+  if (due_test_count_ > 0 && get_rate() < kMaxRiseTestRate)
     return rise_tester_.is_testing() || !has_other_flows(delays);
   if (get_rate() / unproven_gain_ >= std::min(highest_rate_ * kRegainedFraction, kMaxRiseTestRate)) return false;
   if (rise_tester_.is_testing()) return true;

@@ -124,7 +124,9 @@ class PeakRateController {
   bool is_probing_ = false;
   bool has_fallen_ = false;
   bool has_verified_shaper_ = false;
-  bool is_startup_test_due_ = false;  // Reordering or TCP's slow start hid the capacity from the first trains.
+  bool has_reordered_ = false;
+  int due_test_count_ =
+      0;  // Of rise tests for a capacity that reordering or TCP's slow start hid from the first trains.
 };
 
 }  // namespace vuora

@@ -22,8 +22,12 @@ constexpr Duration kMaxTestInterval = 30s;
 }  // namespace
 
 WireRate RiseTester::add_report(const DeliveryReport& report, const DelayEstimator& delays, Timestamp now) {
-  if (delays.get_queue_delay() > kSaturatedQueueDelay + delays.get_jitter() * 3 / 2) stop_test(now);
   if (!is_testing()) return {};
+  has_met_limit_ = delays.get_queue_delay() > kSaturatedQueueDelay + delays.get_jitter() * 3 / 2;
+  if (has_met_limit_) {
+    stop_test(now);
+    return {};
+  }
   for (const DeliverySample& sample : report.samples) {
     if (first_sample_) {
       step_size_ += sample.size;
@@ -34,11 +38,12 @@ WireRate RiseTester::add_report(const DeliveryReport& report, const DelayEstimat
   if (!first_sample_ || step_size_ < kMinStepSize) return {};
   const DeliverySample& last_sample = report.samples.back();
   // Batching can shorten the arrivals, but the link has not proved more than was sent.
-  const Duration duration = std::max(last_sample.arrival_time - first_sample_->arrival_time,
-                                     last_sample.send_time - first_sample_->send_time);
+  const Duration send_duration = last_sample.send_time - first_sample_->send_time;
+  const Duration duration = std::max(last_sample.arrival_time - first_sample_->arrival_time, send_duration);
   if (duration < std::max(kMinStepDuration, kErrorsPerStep * delays.get_timing_error())) return {};
   const WireRate rate = std::min(step_size_ / duration, proven_rate_ * kPeakPacingGain);
   if (rate < proven_rate_ * kMinStepGain) {
+    has_met_limit_ = duration > send_duration + delays.get_jitter();
     stop_test(now);
     return {};
   }

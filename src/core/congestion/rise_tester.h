@@ -18,6 +18,8 @@ class RiseTester {
   void stop_test(Timestamp now);
 
   [[nodiscard]] bool is_testing() const { return step_time_ != kNever; }
+  /// Returns whether the link has delayed the latest test by more than jitter explains.
+  [[nodiscard]] bool has_met_limit() const { return has_met_limit_; }
 
  private:
   void start_step(WireRate proven_rate, Timestamp now);
@@ -28,6 +30,7 @@ class RiseTester {
   Timestamp step_time_ = kNever;
   Timestamp fall_time_;
   Timestamp due_time_ = kNever;
+  bool has_met_limit_ = false;
 };
 
 }  // namespace vuora

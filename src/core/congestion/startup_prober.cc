@@ -96,7 +96,7 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
   // A report has no arrival time for datagrams that arrived together with a later train.
   if (train.sample_count == 0 || (is_incomplete && !train.has_loss)) return train_size_;
   // A longer train would only lose more to a short queue or a policer, and harm other flows.
-  const bool is_overflow = train_size_ > kFirstTrainSize && is_incomplete;
+  const bool is_overflow = train_size_ > kFirstTrainSize && is_incomplete && delays.get_reordering() == 0ns;
   // The train may have passed a shaper's bucket.
   if (get_line_rate() >= kFastLineRate && train_size_ < kMaxBucketSize && !is_overflow) {
     return train_size_ = train_size_ * kTrainGrowthFactor;
