@@ -1,5 +1,7 @@
 # Batching at the desktops when the workers lack CPU time
 
+[cpu-shortage.md](cpu-shortage.md) replaces the controller described here.
+
 ## Problem
 
 The [previous design](cpu-limit.md) let heavy frames wait in the sockets, because waiting made reads cheaper. Weights do not apply

@@ -65,7 +65,7 @@ void add_frames(const SessionRecords& session, const LinkHistory& link, const In
   for (const CapturedRow& frame : select_rows(session.captured, measured, &CapturedRow::capture_time)) {
     if (frame.is_static()) continue;
     statistics.offered_bytes += frame.size_bytes;
-    const Duration origin_time = frame.capture_time + link.get_settings(frame.capture_time).delay;
+    const Duration origin_time = frame.get_change_time() + link.get_settings(frame.capture_time).delay;
     const Duration show_time = show_times[&frame - session.captured.data()];
     const Interval transit{frame.capture_time, std::min(show_time, origin_time + promise::kFrameDeadline)};
     if (late_periods.compute_overlap(transit) > 0s) statistics.left_out_delays.add_delay(origin_time, show_time);

@@ -10,7 +10,7 @@ constexpr Duration kMinStaticTime = 100ms;
 Duration find_next_change_time(const GroupRecords& group, const SessionRecords& session, const CapturedRow& frame) {
   const std::span<const CapturedRow> later_ticks(&frame + 1, session.captured.data() + session.captured.size());
   const auto next = std::ranges::find_if_not(later_ticks, &CapturedRow::is_static);
-  const Interval unchanged{frame.capture_time, next == later_ticks.end() ? kEndOfTime : next->capture_time};
+  const Interval unchanged{frame.capture_time, next == later_ticks.end() ? kEndOfTime : next->get_change_time()};
   if (unchanged.get_length() < kMinStaticTime) return unchanged.end;
   // A tick that waits for a grant counts as captured, even if the desktop does not record it.
   for (const Fault& fault : group.faults) {

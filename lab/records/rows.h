@@ -16,6 +16,7 @@ inline constexpr Duration kNoTime = Duration::min();
 
 struct CapturedRow {
   static constexpr std::string_view kTableName = "captured";
+  static constexpr Duration kDeferralUnit = 2ms;
   std::uint32_t session_id = 0;
   std::uint32_t size_bytes = 0;
   std::int64_t frame_index = 0;
@@ -26,7 +27,10 @@ struct CapturedRow {
   bool is_keyframe = false;
   /// The screen changed, but the tick is empty for lack of a grant, credit or rate. Other empty ticks are static.
   bool is_skipped = false;
+  /// The screen changed this many kDeferralUnit before `capture_time`, at a tick that the frame rate target left out.
+  std::uint8_t deferral = 0;
 
+  [[nodiscard]] Duration get_change_time() const { return capture_time - (deferral * kDeferralUnit); }
   [[nodiscard]] bool is_static() const { return size_bytes == 0 && !is_skipped; }
 };
 

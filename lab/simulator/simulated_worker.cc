@@ -19,6 +19,7 @@ SimulatedWorker::SimulatedWorker(const SimulatedProcess& process, GatewayCore& c
       context_(process.get_context()),
       core_(core),
       gateway_id_(gateway_id),
+      shard_index_(shard_index),
       timer_(context_.clock, [this] { handle_timer(); }),
       spin_detector_("gateway", gateway_id),
       tracer_(context_.run_directory, gateway_id, shard_index, process.get_local_start_time()),
@@ -207,6 +208,9 @@ void SimulatedWorker::handle_timer() {
 }
 
 void SimulatedWorker::run_timed_step(Timestamp now) {
+  // The previous step lasted until now, pauses included, unless the worker slept after it.
+  if (step_time_) core_.get_uplink().get_cpu_meter().add_busy_time(shard_index_, now - *step_time_);
+  if (!step_time_ && now > due_time_) core_.get_uplink().get_cpu_meter().add_lost_time(shard_index_, now - due_time_);
   Timestamp wake_time = now;
   if (slice_end_time_) {
     wake_time = process_.to_virtual_time(shard_.run_cycle(process_.get_local_time()));
@@ -220,8 +224,11 @@ void SimulatedWorker::run_timed_step(Timestamp now) {
     slice_end_time_ = cpu_->get_idle_time() + cpu_->get_send_slice(now);
   }
   const bool sleeps = wake_time > cpu_->get_idle_time() && !cpu_->has_input();
+  if (sleeps) core_.get_uplink().get_cpu_meter().add_busy_time(shard_index_, cpu_->get_idle_time() - now);
+  step_time_ = sleeps ? std::nullopt : std::optional(now);
   earliest_wake_time_ = cpu_->get_idle_time() + (sleeps ? kMinSleepDuration : 0us);
-  timer_.set_expiry(sleeps ? std::max(wake_time, earliest_wake_time_) : earliest_wake_time_);
+  due_time_ = sleeps ? std::max(wake_time, earliest_wake_time_) : earliest_wake_time_;
+  timer_.set_expiry(due_time_);
 }
 
 void SimulatedWorker::charge_operation(CpuOperation operation, std::size_t size) {

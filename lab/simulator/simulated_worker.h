@@ -60,6 +60,7 @@ class SimulatedWorker final : private GatewayIo, private GatewayTracer {
   SimulationContext& context_;
   GatewayCore& core_;
   GatewayId gateway_id_;
+  std::size_t shard_index_;
   boost::container::flat_map<StreamId, Stream> streams_;  // A stream's id is its flow id.
   std::map<StreamId, TokenClaims> handshakes_;
   VirtualTimer timer_;
@@ -67,6 +68,8 @@ class SimulatedWorker final : private GatewayIo, private GatewayTracer {
   Timestamp earliest_wake_time_;
   std::optional<WorkerCpu> cpu_;
   std::optional<Timestamp> slice_end_time_;  // Set while a worker with `cpu_` sends.
+  std::optional<Timestamp> step_time_;       // Of its previous step, unless it slept after that.
+  Timestamp due_time_ = kNever;
   Timestamp next_uplink_row_time_;
   TableTracer tracer_;
   GatewayShard shard_;

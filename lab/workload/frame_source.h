@@ -13,6 +13,7 @@ struct SourceFrame {
   std::optional<FrameIndex> reference_index;  // By default, the last frame that was not skipped.
   PayloadRate rate_target;                    // The target that the encoder obeyed; 0 if none.
   bool is_skipped = false;                    // The screen changed, but the rate target left no room for a frame.
+  Duration deferral{};                        // Since the first change that defer_tick has left to this frame.
 };
 
 /// The encoder of a scripted desktop. Times count from the scenario's time 0.
@@ -27,6 +28,9 @@ class FrameSource {
 
   /// Returns the capture time of the next frame; kNoTick before the first grant and after the last frame.
   [[nodiscard]] virtual Duration get_next_tick() const = 0;
+  /// Advances to the following tick without a frame, if one now would exceed `max_frame_rate`, and returns whether it
+  /// did. 0 is no limit.
+  [[nodiscard]] virtual bool defer_tick(FrameRate /*max_frame_rate*/) { return false; }
   /// Encodes the frame of that tick, which the session will number `index`, and advances to the following tick.
   [[nodiscard]] virtual SourceFrame encode_frame(FrameIndex index) = 0;
 };

@@ -7,6 +7,11 @@
 namespace vuora {
 namespace {
 
+std::uint8_t encode_deferral(Duration deferral) {
+  const std::int64_t unit_count = (deferral + CapturedRow::kDeferralUnit - 1ns) / CapturedRow::kDeferralUnit;
+  return static_cast<std::uint8_t>(std::min<std::int64_t>(unit_count, UINT8_MAX));
+}
+
 class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
  public:
   ScriptedDesktop(const SessionScript& script, std::unique_ptr<FrameSource> source, EndpointIo& io,
@@ -30,6 +35,7 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
   [[nodiscard]] Duration get_next_frame_tick() const override { return source_->get_next_tick(); }
 
   void capture_frame(Timestamp protocol_capture_time, Timestamp protocol_time) override {
+    if (source_->defer_tick(desktop_->get_statistics().frame_rate_target)) return;
     const Duration tick = source_->get_next_tick();
     const FrameIndex index = desktop_->get_next_frame_index();
     const SourceFrame frame = source_->encode_frame(index);
@@ -43,7 +49,8 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
                         .checksum = frame.payload.empty() ? 0 : compute_checksum(frame.payload),
                         .target_mbps = static_cast<float>(frame.rate_target.to_mbps()),
                         .is_keyframe = frame.is_keyframe,
-                        .is_skipped = frame.is_skipped});
+                        .is_skipped = frame.is_skipped,
+                        .deferral = encode_deferral(frame.deferral)});
     if (!frame.payload.empty()) last_encoded_index_ = index;
     desktop_->submit_frame({.payload = frame.payload,
                             .capture_time = protocol_capture_time,

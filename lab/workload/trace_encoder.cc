@@ -1,6 +1,8 @@
 #include "lab/workload/trace_encoder.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace vuora {
 
@@ -32,9 +34,38 @@ Duration TraceEncoder::get_next_tick() const {
   return is_capturing_ ? std::min(player_.get_tick().time, answer_time_) : kNoTick;
 }
 
+bool TraceEncoder::defer_tick(FrameRate max_frame_rate) {
+  const TraceTick& tick = player_.get_tick();
+  if (max_frame_rate == 0 || !group_.adaptive || answer_time_ < tick.time) return false;
+  if (tick.size.count == 0 && !deferred_tick_) return false;
+  const Duration interval = Duration(1s) / max_frame_rate;
+  const Duration tick_interval = player_.get_frame_interval();
+  apply_feedback(frame_count_);
+  if (tick.time >= permitted_time_ || tick_interval >= interval || tick.is_keyframe || tick.forced_keyframe_size ||
+      due_grant_) {
+    permitted_time_ = std::clamp(permitted_time_, tick.time - std::min(tick_interval, interval), tick.time) + interval;
+    return false;
+  }
+  deferred_tick_ = add_deferred_ticks(tick);
+  ++frame_count_;
+  player_.advance_tick();
+  return true;
+}
+
+TraceTick TraceEncoder::add_deferred_ticks(TraceTick tick) {
+  const std::optional<TraceTick> deferred = std::exchange(deferred_tick_, std::nullopt);
+  if (!deferred) return tick;
+  // Successive ticks mostly change the same regions, so the size grows as in RateControl::estimate_recovery_size.
+  tick.size = {std::llround(std::hypot(tick.size.count, deferred->size.count))};
+  tick.time = deferred->time;
+  tick.interval += deferred->interval;
+  return tick;
+}
+
 SourceFrame TraceEncoder::encode_frame(FrameIndex index) {
   const bool is_between_ticks = answer_time_ < player_.get_tick().time;
-  const TraceTick tick = is_between_ticks ? TraceTick{} : player_.get_tick();
+  const Duration deferral = deferred_tick_ ? get_next_tick() - deferred_tick_->time : 0ns;
+  const TraceTick tick = add_deferred_ticks(is_between_ticks ? TraceTick{} : player_.get_tick());
   apply_feedback(frame_count_ + (is_between_ticks ? group_.feedback_lag_frames : 0));
   const FramePlan plan = plan_frame(index, tick);
   const auto has_grant = [](const Feedback& feedback) { return feedback.grant.has_value(); };
@@ -47,7 +78,8 @@ SourceFrame TraceEncoder::encode_frame(FrameIndex index) {
           .is_keyframe = plan.is_keyframe,
           .reference_index = plan.reference_index,
           .rate_target = group_.adaptive ? rate_control_.get_target() : PayloadRate{},
-          .is_skipped = plan.size.count == 0 && tick.size.count > 0};
+          .is_skipped = plan.size.count == 0 && tick.size.count > 0,
+          .deferral = deferral};
 }
 
 TraceEncoder::Feedback& TraceEncoder::get_newest_feedback() {

@@ -17,6 +17,7 @@ class TraceEncoder final : public FrameSource {
   void handle_rate_target(PayloadRate target) override;
   void handle_keyframe_grant(const KeyframeGrant& grant, Duration time) override;
   [[nodiscard]] Duration get_next_tick() const override;
+  [[nodiscard]] bool defer_tick(FrameRate max_frame_rate) override;
   [[nodiscard]] SourceFrame encode_frame(FrameIndex index) override;
 
  private:
@@ -33,6 +34,8 @@ class TraceEncoder final : public FrameSource {
     std::optional<FrameIndex> reference_index;
   };
 
+  /// Returns `tick` with the changes of the deferred ticks, and the time of the first.
+  [[nodiscard]] TraceTick add_deferred_ticks(TraceTick tick);
   Feedback& get_newest_feedback();
   void apply_feedback(std::uint64_t max_due_frame_count);
   [[nodiscard]] PayloadBytes get_granted_size(const KeyframeGrant& grant) const;
@@ -50,6 +53,8 @@ class TraceEncoder final : public FrameSource {
   std::optional<KeyframeGrant> due_grant_;
   Duration answer_time_ = kNoTick;  // When the newest grant is answered even if the trace has no tick.
   std::optional<FrameIndex> last_keyframe_index_;
+  std::optional<TraceTick> deferred_tick_;
+  Duration permitted_time_{};  // Of the next frame, by the frame rate target.
 };
 
 }  // namespace vuora

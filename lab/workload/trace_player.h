@@ -24,10 +24,11 @@ class TracePlayer {
 
   [[nodiscard]] const TraceTick& get_tick() const { return tick_; }
   void advance_tick();
+  /// Returns the time from the current tick to the next.
+  [[nodiscard]] Duration get_frame_interval() const;
 
  private:
   void select_trace(const FrameTrace& trace, double size_scale);
-  [[nodiscard]] Duration get_frame_interval() const;
   void load_tick(Duration time, Duration interval);
 
   std::size_t group_index_;

@@ -5,6 +5,7 @@
 
 #include "core/session/gateway/gateway_core.h"
 #include "core/session/gateway/gateway_tracer.h"
+#include "gateway/cpu_quota_monitor.h"
 #include "platform/io/tls_acceptor.h"
 #include "platform/websocket/websocket_acceptor.h"
 
@@ -48,6 +49,7 @@ class DataPlane {
   void start_client_acceptors(const DataPlaneConfig& config, TlsAcceptor::Callbacks callbacks, HandshakeLimits limits);
 
   GatewayCore core_;
+  CpuQuotaMonitor quota_monitor_{core_.get_uplink().get_cpu_meter()};
   mutable std::mutex dial_counter_mutex_;
   DialCounters dial_counters_;
   std::unique_ptr<WorkerPool> pool_;

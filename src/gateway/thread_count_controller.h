@@ -19,6 +19,10 @@ class ThreadCountController {
   ThreadCountController(std::size_t worker_count, Timestamp now, std::size_t core_count = SIZE_MAX);
 
   [[nodiscard]] std::size_t get_thread_count() const { return thread_count_; }
+  /// Returns about what a thread's `busy_duration` would be with the highest thread count.
+  [[nodiscard]] Duration scale_to_all_threads(Duration busy_duration) const {
+    return busy_duration * static_cast<int>(thread_count_) / static_cast<int>(max_thread_count_);
+  }
   /// Records that one thread has run its workers for `busy_duration` since `start_time`. Returns whether the thread
   /// count has changed.
   bool report_load(std::size_t thread_index, Duration busy_duration, Timestamp start_time, Timestamp now);

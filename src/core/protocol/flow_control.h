@@ -8,7 +8,7 @@ namespace vuora {
 /// How long a desktop delays a delta frame or a cursor. When either delay ends, it sends the waiting frames and the
 /// newest cursor together, so that the gateway reads them with one system call.
 struct BatchDelays {
-  ShortDuration frame;
+  ShortDuration frame;  // Only for an encoder whose frames are more frequent than this.
   ShortDuration cursor;
 };
 

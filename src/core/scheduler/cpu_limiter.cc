@@ -1,6 +1,7 @@
 #include "core/scheduler/cpu_limiter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace vuora {
@@ -8,107 +9,144 @@ namespace {
 
 /// The weight of one update in the means, which then span a few waves of keyframes.
 constexpr double kLoadSampleWeight = 0.3;
-/// The saturation above which heavy flows are batched, and that above which the other measures follow.
-constexpr double kBatchingSaturation = 0.5;
-constexpr double kTargetSaturation = 0.82;
-constexpr double kCongestedSaturation = 0.6;
-/// Above this saturation, the sent rate is about the workers' capacity.
-constexpr double kFullSaturation = 0.93;
-/// Saturation ends at 1, so a wait of this length in the sockets tells a severe shortage from a slight one.
+/// Pressure is the utilization, which ends at 1, plus what tells a severe shortage from a slight one: the wait in the
+/// sockets as a fraction of this delay, and the saturation beyond this fraction.
 constexpr Duration kSevereInputDelay = 30ms;
+constexpr double kSevereSaturation = 0.7;
+/// Above this pressure, a limit begins, and a wave of keyframes would wait.
+constexpr double kOverloadPressure = 0.97;
+/// The first target leaves slack for bursts. Once the heavy flows' frame rate is at its minimum, a lower share saves
+/// little CPU time, so the target rises as the share falls, and light flows yield only to work that really waits.
+constexpr double kMinTargetPressure = 0.9;
+constexpr double kMaxTargetPressure = 1;
 
-/// The relative change of the limit in one update, for each unit of saturation.
-constexpr double kCpuLimitGain = 0.1;
-/// At full saturation, the limit falls by up to kMaxCpuLimitStep towards this multiple of the sent rate.
+/// The relative change of the share in one update, for each unit of pressure, and its largest fall.
+constexpr double kShareGain = 0.2;
+constexpr double kMinShareStep = 0.88;
+/// The fewer flows are heavy, the less their share changes the load, so an update takes up to this many steps.
+constexpr double kMaxShareStepCount = 5;
+/// Under overload, the limit is at most this multiple of the sent rate, unless the share already limits frame rates.
 constexpr double kMaxUnusedLimitRatio = 1.1;
-constexpr double kMaxCpuLimitStep = 0.88;
-/// Only that step takes the limit under the low limit, down to this fraction of it.
-constexpr double kMinLimitFraction = 0.6;
-/// Under this saturation, a shortage has ended, and the limit rises by this factor in each update.
-constexpr double kIdleSaturation = 0.15;
-constexpr double kIdleCpuLimitStep = 1.15;
 
-/// Three frames at 60 fps.
-constexpr Duration kMaxHeavyDelay = 36ms;
-/// Frames shrink with the limit, so the batches grow by up to this factor, and keep about their size in bytes.
-constexpr double kMaxHeavyDelayFactor = 2.4;
-constexpr Duration kMaxLightDelay = 100ms;
-/// The change of a delay in one update, for each unit of saturation.
-constexpr Duration kHeavyDelayRiseGain = 100ms;
-constexpr Duration kHeavyDelayFallGain = 3ms;
-constexpr Duration kLightDelayRiseGain = 15ms;
-constexpr Duration kLightDelayFallGain = 20ms;
-/// A cursor that waits this long travels with the next frame.
-constexpr Duration kBatchFrameInterval = 18ms;
-/// Light flows' cursors start to wait when the low limit is this fraction of the limit, and wait fully this much later.
-constexpr double kMinCursorBatchingDepth = 0.33;
-constexpr double kCursorBatchingDepthRange = 0.12;
+/// A heavy flow gets one frame a second for this much of the share. Those bytes cost about three times the frame's
+/// messages.
+constexpr WireRate kSharePerFrame{80'000};
+/// At this rate, a picture is still younger than the 150 ms of a smooth second.
+constexpr double kMinFrameRate = 15;
+/// With a lower share, the light flows' large frames would expire. Under it, their frame rate falls instead.
+constexpr WireRate kMinCpuShare = WireRate::from_mbps(3);
+/// The limit's allowance for each light flow.
+constexpr WireRate kLightFlowRate = WireRate::from_mbps(2);
+/// At least this fraction of the flows counts as heavy, which keeps room for some to become so.
+constexpr double kMinHeavyFraction = 0.05;
+/// Under this rate, an encoder that cannot shrink a keyframe of 300 KB never recovers, and its attempts cost more CPU
+/// time than its deltas. Each adaptive flow, which a lower rate does make cheaper, cancels one such flow.
+constexpr WireRate kMinUnresponsiveShare = WireRate::from_mbps(12);
+
+/// The pacer's headroom repays this much lost time.
+constexpr double kRepaidGapFraction = 0.04;
+/// The link is also idle while the workers read what arrived in a gap, so a gap costs this multiple of its length.
+constexpr double kGapCost = 1.2;
+constexpr double kMinGapLimitFraction = 0.2;
+constexpr double kGapLimitRiseStep = 1.001;
 
 /// A burst of handshakes opens this many streams in each update, and this many in all.
 constexpr std::size_t kMinBurstStreamRate = 20;
 constexpr std::size_t kMinBurstStreamCount = 150;
+constexpr double kBurstSaturation = 0.5;
 constexpr Duration kSessionStartDelay = 120ms;
 
-Duration scale_delay(Duration delay, double factor) { return from_seconds(to_seconds(delay) * factor); }
+std::uint16_t round_frame_rate(double frame_rate) {
+  return frame_rate < kFullFrameRate ? static_cast<std::uint16_t>(std::max(frame_rate, kMinFrameRate)) : 0;
+}
+
+double get_heavy_count(const FlowMix& flows) {
+  return std::max(
+      {static_cast<double>(flows.heavy_count), static_cast<double>(flows.get_count()) * kMinHeavyFraction, 1.0});
+}
+
+WireRate get_light_rate(const FlowMix& flows) { return kLightFlowRate * static_cast<double>(flows.light_count); }
+
+/// Returns the mean share that `rate` leaves to the heavy flows, or that of the full frame rate if it is more.
+WireRate compute_unlimited_share(WireRate rate, const FlowMix& flows) {
+  return std::max((rate - get_light_rate(flows)) / get_heavy_count(flows), kSharePerFrame * kFullFrameRate);
+}
 
 }  // namespace
 
-void CpuLimiter::update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate low_limit, WireRate min_limit,
-                              Timestamp now) {
-  const double severity = std::min(to_seconds(worst.input_delay) / to_seconds(kSevereInputDelay), 1.0);
-  const double saturation =
-      mean_saturation_ + ((std::min(worst.saturated_fraction, 1.0) + severity - mean_saturation_) * kLoadSampleWeight);
-  mean_saturation_ = std::min(saturation, 1.0);
+void FlowMix::operator+=(const FlowMix& other) {
+  light_count += other.light_count;
+  heavy_count += other.heavy_count;
+  unresponsive_count += other.unresponsive_count;
+}
+
+void CpuLimiter::update_limits(const CpuObservation& observation, Timestamp now) {
+  const auto& [utilization, worst, sent_rate, flows, has_full_debt] = observation;
+  const double pressure = utilization + std::min(to_seconds(worst.input_delay) / to_seconds(kSevereInputDelay), 1.0) +
+                          std::max(worst.saturated_fraction - kSevereSaturation, 0.0);
+  mean_pressure_ += (pressure - mean_pressure_) * kLoadSampleWeight;
   mean_sent_rate_ = mean_sent_rate_ + (sent_rate - mean_sent_rate_) * kLoadSampleWeight;
-  update_delays(saturation);
+  update_session_start_time(worst, now);
+  update_gap_limit(worst.gap_fraction, has_full_debt);
+  update_share(flows, now);
+  if (!share_) {
+    rate_limit_ = gap_limit_;
+    frame_rate_limits_ = {.is_limiting = gap_limit_ < max_rate_};
+    return;
+  }
+  const WireRate rate = get_light_rate(flows) + std::max(*share_, kMinCpuShare) * get_heavy_count(flows);
+  const double unresponsive_majority =
+      (2 * static_cast<double>(flows.unresponsive_count)) - static_cast<double>(flows.get_count());
+  rate_limit_ = std::min(std::max(rate, kMinUnresponsiveShare * unresponsive_majority), gap_limit_);
+  frame_rate_limits_ = {.light = round_frame_rate(kFullFrameRate * (*share_ / kMinCpuShare)),
+                        .heavy = round_frame_rate(*share_ / kSharePerFrame),
+                        .is_limiting = true};
+}
+
+void CpuLimiter::update_share(const FlowMix& flows, Timestamp now) {
+  if (mean_pressure_ > kOverloadPressure) {
+    const WireRate max_share =
+        compute_unlimited_share(std::min(mean_sent_rate_ * kMaxUnusedLimitRatio, max_rate_), flows);
+    share_ = std::min(share_.value_or(max_share), max_share);
+  }
+  if (!share_) return;
+  const WireRate min_frame_rate_share = kSharePerFrame * kMinFrameRate;
+  const double depth = std::clamp((min_frame_rate_share - *share_) / (min_frame_rate_share - kMinCpuShare), 0.0, 1.0);
+  const double slack = std::lerp(kMinTargetPressure, kMaxTargetPressure, depth) - mean_pressure_;
+  const double step = std::max(1 + (kShareGain * slack), kMinShareStep);
+  const double step_count = static_cast<double>(flows.get_count()) / static_cast<double>((2 * flows.heavy_count) + 1);
+  WireRate share =
+      *share_ > kMinCpuShare
+          ? std::max(*share_ * std::pow(step, std::clamp(step_count, 1.0, kMaxShareStepCount)), kMinCpuShare)
+          : std::max(*share_ * step, kMinCpuShare * (kMinFrameRate / kFullFrameRate));
+  // A lower share would not shorten a burst of handshakes.
+  if (now < session_start_time_) share = std::max(share, std::min(*share_, min_frame_rate_share));
+  share_ = share > compute_unlimited_share(max_rate_, flows) ? std::nullopt : std::optional(share);
+}
+
+void CpuLimiter::update_gap_limit(double gap_fraction, bool has_full_debt) {
+  if (gap_fraction <= kRepaidGapFraction) {
+    gap_limit_ = max_rate_;
+    return;
+  }
+  // The gaps of one thread need not idle the link, so the limit falls only as far as the sent rate confirms.
+  const WireRate limit = has_full_debt ? std::min(mean_sent_rate_ * (1 - ((kGapCost - 1) * gap_fraction)), gap_limit_)
+                                       : gap_limit_ * kGapLimitRiseStep;
+  gap_limit_ = std::clamp(limit, max_rate_ * std::max(1 - (gap_fraction * kGapCost), kMinGapLimitFraction), max_rate_);
+}
+
+void CpuLimiter::update_session_start_time(const WorkerLoad& worst, Timestamp now) {
   const bool has_stalled = worst.stall_fraction > std::exchange(stall_fraction_, worst.stall_fraction);
   burst_stream_count_ =
       worst.opened_stream_count < kMinBurstStreamRate ? 0 : burst_stream_count_ + worst.opened_stream_count;
   if (burst_stream_count_ >= kMinBurstStreamCount &&
-      (has_stalled || worst.saturated_fraction > kBatchingSaturation || now < session_start_time_)) {
+      (has_stalled || worst.saturated_fraction > kBurstSaturation || now < session_start_time_)) {
     session_start_time_ = now + kSessionStartDelay;
-    heavy_delay_ = kMaxHeavyDelay;  // The delayed sessions will all start at once.
-  }
-
-  if (mean_saturation_ > kFullSaturation) {
-    limit_ = std::clamp(std::max(sent_rate, mean_sent_rate_) * kMaxUnusedLimitRatio, limit_ * kMaxCpuLimitStep, limit_);
-  }
-  const double slack = kTargetSaturation - mean_saturation_;
-  if (mean_saturation_ < kIdleSaturation) {
-    limit_ = limit_ * kIdleCpuLimitStep;
-  } else if (slack < 0 ? limit_ > low_limit_ : light_delay_ == 0ns || limit_ < low_limit_) {
-    limit_ = limit_ * (1 + (kCpuLimitGain * slack));
-  }
-  low_limit_ = std::min(std::max(low_limit, min_limit), max_rate_);
-  limit_ = std::min(std::max({limit_, low_limit_ * kMinLimitFraction, min_limit}), max_rate_);
-}
-
-void CpuLimiter::update_delays(double saturation) {
-  const double excess = saturation - kBatchingSaturation;
-  if (excess > 0 || limit_ == max_rate_) {
-    const Duration step = scale_delay(excess > 0 ? kHeavyDelayRiseGain : kHeavyDelayFallGain, excess);
-    heavy_delay_ = std::clamp(heavy_delay_ + step, 0ns, kMaxHeavyDelay);
-  }
-  const double light_excess = saturation - kTargetSaturation;
-  if (light_excess < 0 || (limit_ <= low_limit_ && heavy_delay_ == kMaxHeavyDelay)) {
-    const Duration step = scale_delay(light_excess > 0 ? kLightDelayRiseGain : kLightDelayFallGain, light_excess);
-    light_delay_ = std::clamp(light_delay_ + step, 0ns, kMaxLightDelay);
   }
 }
 
 bool CpuLimiter::is_congested(Timestamp now) const {
-  return now < session_start_time_ || mean_saturation_ > kCongestedSaturation;
-}
-
-BatchPolicy CpuLimiter::get_batch_policy() const {
-  const double depth = limit_ < max_rate_ ? std::min(low_limit_ / limit_, 1.0) : 0;
-  const Duration heavy_frame_delay =
-      std::max(scale_delay(heavy_delay_, 1 + ((kMaxHeavyDelayFactor - 1) * depth * depth)), light_delay_);
-  const double cursor_fraction = std::clamp((depth - kMinCursorBatchingDepth) / kCursorBatchingDepthRange, 0.0, 1.0);
-  const Duration light_cursor_delay = light_delay_ + scale_delay(kBatchFrameInterval, cursor_fraction);
-  const Duration heavy_cursor_delay = std::max(heavy_frame_delay - kBatchFrameInterval, light_cursor_delay);
-  return {.light = {ShortDuration::from_duration(light_delay_), ShortDuration::from_duration(light_cursor_delay)},
-          .heavy = {ShortDuration::from_duration(heavy_frame_delay), ShortDuration::from_duration(heavy_cursor_delay)}};
+  return now < session_start_time_ || mean_pressure_ > kOverloadPressure;
 }
 
 }  // namespace vuora

@@ -1,45 +1,68 @@
 #pragma once
 
+#include <optional>
+
 #include "core/base/units.h"
 #include "core/protocol/flow_control.h"
 #include "core/scheduler/worker_meter.h"
 
 namespace vuora {
 
-/// The batch delays that the gateway asks of its desktops. All are 0 unless the workers lack CPU time.
-struct alignas(8) BatchPolicy {
-  BatchDelays light;
-  BatchDelays heavy;
+inline constexpr std::uint16_t kFullFrameRate = 60;
 
-  [[nodiscard]] Duration get_max_delay() const { return heavy.frame.to_duration(); }
+/// The frames per second that the gateway asks of its desktops. 0 is no limit.
+struct alignas(8) FrameRateLimits {
+  std::uint16_t light = 0;
+  std::uint16_t heavy = 0;
+  bool is_limiting = false;  // These limits, or the pacing rate, are lowered for lack of CPU time.
 };
 
-/// Keeps the gateway's work within what its busiest worker sustains with slack. As a shortage grows, it batches the
-/// messages of heavy flows, then lowers the pacing rate, and last batches the messages of light flows. See
-/// journal/cpu-batching.md. Not thread-safe.
+/// A gateway's flows, by the classes of FlowLimiter.
+struct FlowMix {
+  std::size_t light_count = 0;
+  std::size_t heavy_count = 0;
+  std::size_t unresponsive_count = 0;  // Their encoder ignores its rate target.
+
+  [[nodiscard]] std::size_t get_count() const { return light_count + heavy_count; }
+  void operator+=(const FlowMix& other);
+};
+
+/// What the workers have measured since the previous update.
+struct CpuObservation {
+  double utilization = 0;  // See CpuMeter.
+  WorkerLoad worst;        // The highest values of all workers, and the sum of their counts.
+  WireRate sent_rate;
+  FlowMix flows;
+  bool has_full_debt = false;  // The pacer cannot repay the link time that the workers miss.
+};
+
+/// Holds the workers' utilization just under 1 with one variable, the heavy flows' share. It sets both the pacing rate
+/// and their frame rate, because bytes and messages both cost CPU time. The light flows' frame rate falls only once
+/// that share is at its minimum. See journal/cpu-shortage.md. Not thread-safe.
 class CpuLimiter {
  public:
-  explicit CpuLimiter(WireRate max_rate) : max_rate_(max_rate), limit_(max_rate) {}
+  explicit CpuLimiter(WireRate max_rate) : max_rate_(max_rate), gap_limit_(max_rate), rate_limit_(max_rate) {}
 
-  /// Call it about every 50 ms. `worst` has the highest values of all workers, and the sum of their counts. Under
-  /// `low_limit`, a lower rate saves little CPU time.
-  void update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate low_limit, WireRate min_limit, Timestamp now);
-  [[nodiscard]] WireRate get_limit() const { return limit_; }
-  [[nodiscard]] BatchPolicy get_batch_policy() const;
+  /// Call it about every 50 ms.
+  void update_limits(const CpuObservation& observation, Timestamp now);
+  [[nodiscard]] WireRate get_rate_limit() const { return rate_limit_; }
+  [[nodiscard]] FrameRateLimits get_frame_rate_limits() const { return frame_rate_limits_; }
   /// Returns until when new sessions should not start, because a burst of handshakes takes the workers' CPU time.
   [[nodiscard]] Timestamp get_session_start_time() const { return session_start_time_; }
   /// Returns whether the workers have no CPU time for a wave of keyframes.
   [[nodiscard]] bool is_congested(Timestamp now) const;
 
  private:
-  void update_delays(double saturation);
+  void update_share(const FlowMix& flows, Timestamp now);
+  void update_gap_limit(double gap_fraction, bool has_full_debt);
+  void update_session_start_time(const WorkerLoad& worst, Timestamp now);
 
   WireRate max_rate_;
-  WireRate limit_;
-  WireRate low_limit_;
-  Duration heavy_delay_{};
-  Duration light_delay_{};
-  double mean_saturation_ = 0;
+  WireRate gap_limit_;  // The link is idle while the host runs something else, and no burst may make up for that.
+  WireRate rate_limit_;
+  FrameRateLimits frame_rate_limits_;
+  std::optional<WireRate> share_;  // The mean of the heavy flows. Unset while the CPU time suffices.
+  double mean_pressure_ = 0;
   WireRate mean_sent_rate_;
   double stall_fraction_ = 0;
   std::size_t burst_stream_count_ = 0;

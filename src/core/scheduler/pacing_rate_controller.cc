@@ -3,36 +3,25 @@
 #include "core/base/invariant.h"
 
 namespace vuora {
-namespace {
 
-/// Under this rate, a flow's messages cost far more CPU time than its bytes, so a lower share would gain little.
-constexpr WireRate kLowCpuShare = WireRate::from_mbps(3);
-constexpr WireRate kLowCpuLimitMargin = WireRate::from_mbps(200);
-/// Under this rate, an encoder that cannot shrink a keyframe of 300 KB never recovers, and its attempts cost more CPU
-/// time than its deltas. Each adaptive flow, which a lower rate does make cheaper, cancels one such flow.
-constexpr WireRate kMinCpuLimitPerUnresponsiveFlow = WireRate::from_mbps(12);
-
-}  // namespace
-
-void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireBytes sent, Timestamp now) {
+void PacingRateController::update_rate(std::span<const ShardLoad> loads, const PacerState& pacer, CpuMeter& cpu_meter,
+                                       Timestamp now) {
   if (now < update_time_ + kLoadInterval) return;
   const Duration interval = now - std::exchange(update_time_, now);
-  TrafficRates rates{.sent = (sent - std::exchange(sent_, sent)) / interval};
+  TrafficRates rates{.sent = (pacer.sent - std::exchange(sent_, pacer.sent)) / interval};
   WorkerLoad worst;
-  WireRate low_cpu_limit = kLowCpuLimitMargin;
-  double unresponsive_majority = 0;
+  FlowMix flows;
   paths_.clear();
   for (const ShardLoad& load : loads) {
     paths_.insert(paths_.end(), load.paths.begin(), load.paths.end());
-    for (const FlowDemand& demand : load.demands) low_cpu_limit = low_cpu_limit + std::min(demand.rate, kLowCpuShare);
-    unresponsive_majority +=
-        (2 * static_cast<double>(load.unresponsive_flow_count)) - static_cast<double>(load.demands.size());
+    flows += load.flows;
     rates.covered = rates.covered + load.covered_rate;
     rates.delivered = rates.delivered + load.delivered_rate;
     worst = {std::max(worst.saturated_fraction, load.worker.saturated_fraction),
              std::max(worst.input_delay, load.worker.input_delay),
              std::max(worst.stall_fraction, load.worker.stall_fraction),
-             worst.opened_stream_count + load.worker.opened_stream_count};
+             worst.opened_stream_count + load.worker.opened_stream_count,
+             worst.gap_fraction + (load.worker.gap_fraction / static_cast<double>(loads.size()))};
   }
   health_.stall_fraction = worst.stall_fraction;
   const TrafficRates previous = std::exchange(previous_rates_, rates);
@@ -43,7 +32,9 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
   if (covered_rate > observation.delivered_rate)
     observation.loss_fraction = 1 - (observation.delivered_rate / covered_rate);
   uplink_.update_limit(observation, interval, now);
-  cpu_.update_limit(worst, rates.sent, low_cpu_limit, kMinCpuLimitPerUnresponsiveFlow * unresponsive_majority, now);
+  const double utilization = cpu_meter.take_utilization(interval);
+  sessions_.update_limit(utilization, flows, cpu_.get_frame_rate_limits(), now);
+  cpu_.update_limits({utilization, worst, rates.sent, flows, pacer.has_full_debt}, now);
   update_loss_fraction(observation.common.loss_fraction, now);
   VUORA_CHECK_INVARIANT(get_rate() > WireRate{} && get_rate() <= configured_rate_);
 }
@@ -57,8 +48,8 @@ void PacingRateController::update_loss_fraction(double sample, Timestamp now) {
 }
 
 PacingConstraint PacingRateController::get_constraint() const {
-  if (get_rate() == configured_rate_) return PacingConstraint::configuration;
-  return get_rate() == cpu_.get_limit() ? PacingConstraint::cpu : PacingConstraint::uplink;
+  if (uplink_.get_limit() < cpu_.get_rate_limit()) return PacingConstraint::uplink;
+  return cpu_.get_frame_rate_limits().is_limiting ? PacingConstraint::cpu : PacingConstraint::configuration;
 }
 
 }  // namespace vuora

@@ -4,7 +4,9 @@
 #include <span>
 
 #include "core/scheduler/cpu_limiter.h"
+#include "core/scheduler/cpu_meter.h"
 #include "core/scheduler/max_min.h"
+#include "core/scheduler/session_limiter.h"
 #include "core/scheduler/uplink_estimator.h"
 #include "core/scheduler/uplink_status.h"
 #include "core/scheduler/worker_meter.h"
@@ -22,9 +24,14 @@ struct ShardLoad {
   WireRate deliverable_rate;  // The part of it that the flows' links and tokens permit.
   WireRate covered_rate;      // The bytes that clients have reported as received or lost.
   WireRate delivered_rate;
-  std::size_t delayed_flow_count = 0;       // Flows whose frames wait outside the gateway's queue.
-  std::size_t unresponsive_flow_count = 0;  // Flows whose encoder ignores its target.
+  std::size_t delayed_flow_count = 0;  // Flows whose frames wait outside the gateway's queue.
+  FlowMix flows;
   WorkerLoad worker;
+};
+
+struct PacerState {
+  WireBytes sent;  // Cumulative.
+  bool has_full_debt = false;
 };
 
 /// Sets the gateway's pacing rate: the least of the configured rate, what the real uplink carries, and what the busiest
@@ -34,12 +41,13 @@ class PacingRateController {
   PacingRateController(WireRate configured_rate, Timestamp now)
       : configured_rate_(configured_rate), uplink_(configured_rate), cpu_(configured_rate), update_time_(now) {}
 
-  /// Does nothing within kLoadInterval of the last update. `loads` has each shard's newest, and `sent` is cumulative.
-  void update_rate(std::span<const ShardLoad> loads, WireBytes sent, Timestamp now);
+  /// Does nothing within kLoadInterval of the last update. `loads` has each shard's newest.
+  void update_rate(std::span<const ShardLoad> loads, const PacerState& pacer, CpuMeter& cpu_meter, Timestamp now);
 
-  [[nodiscard]] WireRate get_rate() const { return std::min(uplink_.get_limit(), cpu_.get_limit()); }
+  [[nodiscard]] WireRate get_rate() const { return std::min(uplink_.get_limit(), cpu_.get_rate_limit()); }
   [[nodiscard]] WireRate get_uplink_limit() const { return uplink_.get_limit(); }
   [[nodiscard]] const CpuLimiter& get_cpu_limiter() const { return cpu_; }
+  [[nodiscard]] std::size_t get_session_limit() const { return sessions_.get_limit(); }
   [[nodiscard]] WireRate get_configured_rate() const { return configured_rate_; }
   [[nodiscard]] std::uint32_t get_drain_count() const { return uplink_.get_drain_count(); }
   [[nodiscard]] PacingConstraint get_constraint() const;
@@ -57,6 +65,7 @@ class PacingRateController {
   WireRate configured_rate_;
   UplinkEstimator uplink_;
   CpuLimiter cpu_;
+  SessionLimiter sessions_;
   Timestamp update_time_;
   WireBytes sent_;
   TrafficRates previous_rates_;

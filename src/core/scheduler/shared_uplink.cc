@@ -40,6 +40,7 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
       shares_(config.uplink_rate * UplinkPacer::kPacingFraction),
       accounts_(shares_, shard_count),
       grant_pacer_(get_pacing_rate(), shard_count, now),
+      cpu_meter_(shard_count),
       load_slots_(shard_count),
       pacer_(config, compute_max_burst(config.uplink_rate, turn_duration_, shard_count), now),
       clock_(shares_, shard_count, now),
@@ -115,11 +116,12 @@ void SharedUplink::update_shares() {
     delayed_flow_count += shard.delayed_flow_count;
   }
   std::unique_lock pacer_lock = lock_pacer();
-  const auto [now, sent] = std::tuple(report_time_, sent_);
+  const Timestamp now = report_time_;
+  const PacerState pacer{sent_, pacer_.has_full_debt(now)};
   share_time_ = now;
   pacer_lock.unlock();
 
-  rate_controller_.update_rate(loads_, sent, now);
+  rate_controller_.update_rate(loads_, pacer, cpu_meter_, now);
   const WireRate pacing_rate = rate_controller_.get_rate();
   const std::size_t flow_count = demands_.size();
   const AccountDemands accounts(demands_);
@@ -128,16 +130,15 @@ void SharedUplink::update_shares() {
   accounts.update_shares(shares_);
   drain_count_ = rate_controller_.get_drain_count();
   offered_rate_ = offered_rate;
+  session_limit_ = rate_controller_.get_session_limit();
   session_start_time_ = rate_controller_.get_cpu_limiter().get_session_start_time();
-  batch_policy_ = rate_controller_.get_cpu_limiter().get_batch_policy();
+  frame_rate_limits_ = rate_controller_.get_cpu_limiter().get_frame_rate_limits();
   grant_pacer_.adapt_grant_rate(
       pacing_rate, delayed_flow_count * 4 > flow_count || rate_controller_.get_cpu_limiter().is_congested(now),
       new_load_count);
   publish_status(deliverable_rate - accounts.get_excess_rate(), count_flows(demands_, level, flow_count));
   pacer_lock = lock_pacer();
-  pacer_.set_pacing_rate(pacing_rate, report_time_);
-  // Workers that lack CPU time send unevenly, so they catch up as fast as the uplink permits.
-  pacer_.raise_repayment_rate(rate_controller_.get_uplink_limit());
+  pacer_.set_pacing_rate(pacing_rate, rate_controller_.get_uplink_limit(), report_time_);
 }
 
 WireBytes SharedUplink::get_max_turn_size() const {
@@ -145,8 +146,7 @@ WireBytes SharedUplink::get_max_turn_size() const {
 }
 
 WireBytes SharedUplink::get_turn_size(WireRate storm_share) const {
-  const Duration duration =
-      std::clamp(get_batch_policy().get_max_delay(), kMaxTurnDurationAtShare, kMaxBatchedTurnDuration);
+  const Duration duration = is_batching() ? kMaxBatchedTurnDuration : kMaxTurnDurationAtShare;
   return std::min(get_max_turn_size(), storm_share * duration);
 }
 

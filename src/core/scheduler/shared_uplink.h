@@ -42,6 +42,7 @@ class SharedUplink {
   [[nodiscard]] const FairShares& get_shares() const { return shares_; }
   [[nodiscard]] AccountTable& get_accounts() { return accounts_; }
   [[nodiscard]] GrantPacer& get_grant_pacer() { return grant_pacer_; }
+  [[nodiscard]] CpuMeter& get_cpu_meter() { return cpu_meter_; }
 
   [[nodiscard]] SchedulerKind get_kind() const { return kind_; }
   [[nodiscard]] WireRate get_pacing_rate() const { return shares_.get_pacing_rate(); }
@@ -56,9 +57,13 @@ class SharedUplink {
   /// Returns how long the frames of a flow under its share wait while a stall's debt is repaid. If such flows caught up
   /// at once, the overloaded ones would bear the whole debt: 10% of their second if they use 40% of the uplink.
   [[nodiscard]] Duration get_debt_delay(const FairShares& shares, WireRate offered_rate) const;
-  [[nodiscard]] BatchPolicy get_batch_policy() const { return batch_policy_.load(std::memory_order_relaxed); }
+  [[nodiscard]] FrameRateLimits get_frame_rate_limits() const {
+    return frame_rate_limits_.load(std::memory_order_relaxed);
+  }
   /// Returns whether the workers lack CPU time.
-  [[nodiscard]] bool is_batching() const { return get_batch_policy().get_max_delay() > 0ns; }
+  [[nodiscard]] bool is_batching() const { return get_frame_rate_limits().is_limiting; }
+  /// See SessionLimiter.
+  [[nodiscard]] std::size_t get_session_limit() const { return session_limit_.load(std::memory_order_relaxed); }
   /// See CpuLimiter::get_session_start_time.
   [[nodiscard]] Timestamp get_session_start_time() const { return session_start_time_.load(std::memory_order_relaxed); }
   /// See UplinkEstimator::get_drain_count.
@@ -84,10 +89,12 @@ class SharedUplink {
   FairShares shares_;
   AccountTable accounts_;
   GrantPacer grant_pacer_;
+  CpuMeter cpu_meter_;
   std::atomic<WireRate> offered_rate_;
   std::atomic<Duration> recent_debt_;
   std::atomic<Timestamp> session_start_time_ = Timestamp::min();
-  std::atomic<BatchPolicy> batch_policy_;
+  std::atomic<FrameRateLimits> frame_rate_limits_;
+  std::atomic<std::size_t> session_limit_ = SessionLimiter::kNoLimit;
   std::atomic<std::uint32_t> drain_count_ = 0;
   DoubleBuffer<UplinkStatus> status_{};  // Without the pacer's fields.
   std::vector<LoadSlot> load_slots_;     // By shard.

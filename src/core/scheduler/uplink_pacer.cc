@@ -39,13 +39,13 @@ void UplinkPacer::charge_bytes(WireBytes size, Timestamp now) {
   VUORA_CHECK_INVARIANT(size.count >= 0 && get_debt_duration(now) <= kMaxDebt);
 }
 
-void UplinkPacer::set_pacing_rate(WireRate rate, Timestamp now) {
-  if (rate < pacing_rate_) {
+void UplinkPacer::set_pacing_rate(WireRate rate, WireRate uplink_limit, Timestamp now) {
+  if (uplink_limit < pacing_rate_) {
     forgiven_debt_ += get_debt(now);
     schedule_time_ = std::max(schedule_time_, now - kBucketDepth);
   }
   pacing_rate_ = rate;
-  repayment_bucket_.set_rate(rate * kRepaymentFactor);
+  repayment_bucket_.set_rate(std::max(rate * kRepaymentFactor, uplink_limit));
 }
 
 void UplinkPacer::record_cycle(Timestamp scheduled_time, Timestamp now) {

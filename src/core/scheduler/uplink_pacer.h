@@ -28,10 +28,9 @@ class UplinkPacer {
   [[nodiscard]] WireBytes get_balance(Timestamp now) const;
   /// `now` is when the send call returned.
   void charge_bytes(WireBytes size, Timestamp now);
-  /// A lower rate forgives the debt, because the gateway could not have sent it.
-  void set_pacing_rate(WireRate rate, Timestamp now);
-  /// Permits repayment at up to `rate` until the next set_pacing_rate, if that is faster than usual.
-  void raise_repayment_rate(WireRate rate) { repayment_bucket_.set_rate(std::max(rate, repayment_bucket_.get_rate())); }
+  /// `uplink_limit` is what the real uplink carries. A lower one forgives the debt, because the gateway could not have
+  /// sent it. A `rate` under it is that of workers that lack CPU time and send unevenly, so they catch up at the limit.
+  void set_pacing_rate(WireRate rate, WireRate uplink_limit, Timestamp now);
   /// Records that a shard that was due at `scheduled_time` runs. Nothing is owed for idle time before it was due.
   void record_cycle(Timestamp scheduled_time, Timestamp now);
   /// Records whether any flow is ready to send.
@@ -39,6 +38,7 @@ class UplinkPacer {
 
   [[nodiscard]] WireRate get_pacing_rate() const { return pacing_rate_; }
   [[nodiscard]] WireBytes get_debt(Timestamp now) const;
+  [[nodiscard]] bool has_full_debt(Timestamp now) const { return get_debt_duration(now) >= kCatchUpDebt; }
   /// Returns the link time owed for a recent stall. A debt that is small, or older than a share's window, counts as 0.
   [[nodiscard]] Duration get_recent_debt(Timestamp now) const;
   [[nodiscard]] WireBytes get_forgiven_debt() const { return forgiven_debt_; }

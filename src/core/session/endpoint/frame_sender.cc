@@ -85,7 +85,10 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
   if (!frame.payload.empty()) last_encoded_index_ = descriptor.index;
   if (frame.is_keyframe && std::exchange(is_keyframe_granted_, false)) last_keyframe_size_ = size;
 
-  if (queue_.empty()) batch_end_time_ = descriptor.capture_time + batch_delay_;
+  // No other frame would join the batch of an encoder that obeys its frame rate target.
+  const bool expects_frame =
+      std::exchange(capture_time_, descriptor.capture_time) > descriptor.capture_time - batch_delay_;
+  if (queue_.empty()) batch_end_time_ = descriptor.capture_time + (expects_frame ? batch_delay_ : 0ns);
   if (frame.is_keyframe) batch_end_time_ = now;
   if (connection_ == nullptr || (queue_.empty() && now >= batch_end_time_ && connection_->is_writable())) {
     send_frame(descriptor, loss_reason, frame.payload, now);

@@ -114,6 +114,7 @@ class FrameSender {
   std::size_t queued_size_ = 0;
   Timestamp poll_time_;
   Duration batch_delay_{};
+  Timestamp capture_time_ = Timestamp::min();  // Of the newest tick.
   Timestamp batch_end_time_;
   HeldFrames held_frames_;
   LossMap losses_;

@@ -31,9 +31,11 @@ Bottleneck find_bottleneck(const BottleneckSignals& signals, const UplinkStatus&
     return uplink.health.uplink_loss_fraction >= kLimitingUplinkLoss ? Bottleneck::gateway_uplink
                                                                      : Bottleneck::access_link;
   }
-  if (signals.max_frame_rate && signals.frame_count >= *signals.max_frame_rate * kLimitingFrameRateFraction) {
-    return Bottleneck::client;
-  }
+  const auto is_reached = [&](std::optional<FrameRate> limit) {
+    return limit && signals.frame_count >= *limit * kLimitingFrameRateFraction;
+  };
+  if (is_reached(signals.max_frame_rate)) return Bottleneck::client;
+  if (is_reached(signals.cpu_frame_rate)) return Bottleneck::gateway_cpu;
   if (!signals.is_rate_limited && !signals.has_late_frames && !signals.has_network_loss) {
     if (signals.frame_count == 0) return Bottleneck::none;
     return signals.has_cross_traffic ? Bottleneck::cross_traffic : Bottleneck::encoder;

@@ -17,6 +17,7 @@ struct BottleneckSignals {
   bool is_token_limited = false;            // The `max_rate` of its tokens is less than both.
   bool has_cross_traffic = false;           // Another program keeps a queue on its access link.
   std::optional<FrameRate> max_frame_rate;  // Of the client's decoder.
+  std::optional<FrameRate> cpu_frame_rate;  // The gateway's limit, while it lacks CPU time.
 };
 
 /// Returns what limits the flow's picture.

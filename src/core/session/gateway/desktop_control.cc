@@ -127,6 +127,10 @@ Availability DesktopControl::get_availability(Timestamp now) const {
   const Availability availability = context_.core.get_availability(now, peers_.get_desktop()->stream.get_weight());
   const bool is_refusal = availability == Availability::full || availability == Availability::draining;
   if (is_refusal && moves_.has_kept_slot()) return Availability::congested;
+  // A lack of CPU time refuses only sessions that have not started.
+  const ClientConnection* const connection = peers_.get_connection();
+  const bool has_started = flow_ || (connection != nullptr && connection->get_client_status().highest_epoch > 0);
+  if (is_refusal && has_started && context_.core.has_session_slot()) return Availability::congested;
   if (availability != Availability::degraded) return availability;
   if (!flow_) return context_.core.has_session_slot() || moves_.has_kept_slot() ? availability : Availability::full;
   // An active session has no reason to leave once the fault has ended.
@@ -152,7 +156,7 @@ void DesktopControl::send_update(Timestamp now) {
   if (flow_) {
     flow_->send_desktop_notices();
     update.flow_control = flow_->take_flow_control(now);
-    update.frame_rate_target = peers_.get_connection()->get_client_status().max_frame_rate;
+    update.frame_rate_target = flow_->get_frame_rate_target();
     if (update.flow_control.stall_budget.count > 0) update_time_ = now + kCheckpointInterval;
   }
   peers_.get_desktop()->stream.send_message(update);

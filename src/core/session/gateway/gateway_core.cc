@@ -43,10 +43,15 @@ bool GatewayCore::acquire_session_slot() {
   return false;
 }
 
+std::size_t GatewayCore::count_usable_slots() const {
+  const std::size_t limit = std::min(config_.max_sessions, uplink_.get_session_limit());
+  return limit - std::min(active_session_count_.load(), limit);
+}
+
 Availability GatewayCore::get_availability(Timestamp now, std::uint32_t weight) const {
   if (is_draining_) return Availability::draining;
   if (health_.is_degraded(now)) return Availability::degraded;
-  if (active_session_count_ >= config_.max_sessions) return Availability::full;
+  if (count_usable_slots() == 0) return Availability::full;
   const FairShares& shares = uplink_.get_shares();
   const WireRate min_share = shares.get_sustainable_share(std::min(weight, shares.get_min_weight()));
   return min_share < kCongestedShare ? Availability::congested : Availability::available;
@@ -62,7 +67,7 @@ GatewayLoad GatewayCore::get_coarse_load(Timestamp now) const {
   const std::size_t session_count = active_session_count_;
   return {.availability = get_availability(now),
           .session_count = round_load_count(session_count),
-          .free_slot_count = round_load_count(config_.max_sessions - session_count)};
+          .free_slot_count = round_load_count(count_usable_slots())};
 }
 
 UplinkLoad GatewayCore::get_load() const {

@@ -38,6 +38,8 @@ class GatewayCore {
   [[nodiscard]] bool acquire_session_slot();
   void release_session_slot() { --active_session_count_; }
   [[nodiscard]] bool has_session_slot() const { return !is_draining_ && active_session_count_ < config_.max_sessions; }
+  /// Returns the slots left for sessions that start or move by choice. They are fewer while the CPU time is short.
+  [[nodiscard]] std::size_t count_usable_slots() const;
   /// Congestion is judged by the share of the lowest weight among the active sessions and `weight`.
   [[nodiscard]] Availability get_availability(Timestamp now, std::uint32_t weight = UINT32_MAX) const;
   /// Unlike that of SharedUplink::get_status, its loss excludes what the clients also lose with other gateways.

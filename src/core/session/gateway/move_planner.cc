@@ -39,6 +39,8 @@ ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uin
   if (!is_healthy && request.cause != MoveCause::drain) return {};
   if (request.cause == MoveCause::gateway_degraded && observed_fraction < kMinObservedFraction) return {};
   if (is_balancing_move(request.cause) && core_.get_health().is_on_probation(now)) return {};
+  const bool lacks_cpu_time = core_.get_uplink().is_batching() || core_.count_usable_slots() == 0;
+  if (lacks_cpu_time && is_balancing_move(request.cause)) return {};
   const UplinkLoad load = core_.get_load();
   if (request.cause == MoveCause::count && !core_.get_count_balancer().acquire_arrival(
                                                core_.get_active_session_count(), core_.get_fleet().get_counts(), now)) {
@@ -68,7 +70,8 @@ bool MovePlanner::acquire_slot(MoveCause cause, Timestamp now) {
       is_balancing_move(cause) || cause == MoveCause::gateway_degraded ? now + kBalancingInterval : now;
   limited_second_count_ = 0;
   request_expiry_time_ = Timestamp::min();
-  return std::exchange(reservation_expiry_time_, std::nullopt) || core_.acquire_session_slot();
+  if (std::exchange(reservation_expiry_time_, std::nullopt)) return true;
+  return (cause != MoveCause::session_start || core_.count_usable_slots() > 0) && core_.acquire_session_slot();
 }
 
 std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, WireRate max_rate, Timestamp now) {
@@ -87,6 +90,9 @@ std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, W
                                                                    core_.get_fleet().get_counts(), now)) {
     return std::nullopt;
   }
+  // Each move costs handshakes and a keyframe, so a gateway that lacks CPU time asks for one at a time.
+  const bool permits_search = needs_rate && core_.get_balancer().acquire_search(now);
+  if (needs_rate && !permits_search && core_.get_uplink().is_batching()) return std::nullopt;
   request_expiry_time_ = now + kDestinationSearchTimeout + kReservationLifetime;
   if (!needs_rate) {
     return MoveRequest{
@@ -96,7 +102,7 @@ std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, W
   return MoveRequest{.cause = recent_share < kCongestedShare ? MoveCause::overload : MoveCause::rebalance,
                      .share = recent_share,
                      .offered_rate = std::min(status.offered_rate, max_rate),
-                     .permits_search = core_.get_balancer().acquire_search(now)};
+                     .permits_search = permits_search};
 }
 
 bool MovePlanner::is_move_expected(Timestamp now) const {

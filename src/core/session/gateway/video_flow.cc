@@ -126,7 +126,7 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
   ingest_delay_ = now - descriptor.capture_time;
   min_ingest_delay_ = std::min(min_ingest_delay_, ingest_delay_);
   frame.enqueue_time = now;
-  batching_.record_frame(now);
+  limiter_.record_frame(now);
   frame.send_deadline = descriptor.capture_time + get_send_budget();
   if (std::cmp_greater(payload_size.count, kMaxSealedFrameSize)) {
     context_.count_rejection(Rejection::frame_too_large);
@@ -204,7 +204,7 @@ Timestamp VideoFlow::advance_flow(Timestamp now) {
   if (backlog.count > 0 && now - current_enqueue_time_ > kLimitingQueueDelay) link_limit_duration_ = kLinkLimitDuration;
   share_.set_backlogged_weight(backlog >= kMinCountedBacklog && !is_path_stalled_ ? desktop_.get_weight() : 0);
   // A lower target would not shorten a deliberate delay.
-  const Duration deliberate_delay = batching_.get_batch_queue_delay(now) + get_debt_delay();
+  const Duration deliberate_delay = limiter_.get_batch_queue_delay(now) + get_debt_delay();
   encoder_.update_rate_target(get_fair_share(), std::min(max_rate_, share_limit_), queue_delay - deliberate_delay);
   if (forecast) {
     start_delay_.record_grant();
@@ -402,12 +402,16 @@ FlowControl VideoFlow::take_flow_control(Timestamp now) {
       min_ingest_delay_ < kMaxRequestDelay) {
     control.frame_credit = {std::max(share * kFrameCreditDuration, kMinFrameCredit).count};
   } else if (context_.core.get_uplink().is_batching() && min_ingest_delay_ < kMaxRequestDelay) {
-    control.frame_credit = batching_.get_frame_credit();
+    control.frame_credit = limiter_.get_frame_credit();
   }
-  const SharedUplink& uplink = context_.core.get_uplink();
-  control.batch_delays =
-      batching_.select_delays(uplink.get_batch_policy(), share_.get_storm_share(desktop_.get_weight()));
+  control.batch_delays = limiter_.select_limit(context_.core.get_uplink().get_frame_rate_limits());
   return control;
+}
+
+std::optional<FrameRate> VideoFlow::get_frame_rate_target() const {
+  const std::optional<FrameRate> client_rate = connection_.get_client_status().max_frame_rate;
+  const std::optional<FrameRate> cpu_rate = limiter_.get_frame_rate();
+  return client_rate && cpu_rate ? std::min(client_rate, cpu_rate) : std::max(client_rate, cpu_rate);
 }
 
 PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
@@ -427,8 +431,8 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
   const WireRate storm_share = share_.get_storm_share(state.weight);
   state.backlog = started_size + queue_.get_size();
   state.path_burst_size = path.drain_rate * kPathBurstDuration;
-  state.ingest_delay = ingest_delay_ - min_ingest_delay_ + batching_.get_frame_delay();
-  if (!encoder_.is_unresponsive()) state.batch_delay = batching_.get_frame_delay();
+  state.ingest_delay = ingest_delay_ - min_ingest_delay_ + limiter_.get_frame_delay();
+  if (!encoder_.is_unresponsive()) state.batch_delay = limiter_.get_frame_delay();
   state.enqueue_time = current_enqueue_time_;
   if (state.backlog >= kMinCountedBacklog && !connection_.get_path().can_start_frame()) {
     const WireRate rate = get_planned_rate();
@@ -469,7 +473,7 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   if (std::exchange(uplink_drain_count_, drain_count) != drain_count) connection_.get_path().forget_congestion();
   share_.select_account(account_.get_account());
   encoder_.update_offered_rates(interval);
-  batching_.record_rate(encoder_.get_unsolicited_rate(), interval);
+  limiter_.record_rate(encoder_.get_unsolicited_rate(), interval, load.flows);
   connection_.get_path().set_unresponsive(encoder_.is_unresponsive());
   FlowDemand& demand =
       load.demands.emplace_back(encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size()));
@@ -483,13 +487,13 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   // The link's estimate is a limit only while frames wait: on a static screen, nothing would raise it after a dip.
   link_limit_duration_ = std::max(link_limit_duration_ - interval, 0ns);
   cursor_.set_session_rate(std::min(share, link_limit_duration_ > 0ns ? get_rate_limit() : max_rate_));
-  if (encoder_.is_unresponsive()) ++load.unresponsive_flow_count;
+  if (encoder_.is_unresponsive()) ++load.flows.unresponsive_count;
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
   const WireRate channel_rate = has_channel_backlog ? share : WireRate{};
   load.deliverable_rate = load.deliverable_rate + demand.message_rate +
                           std::min(std::max(encoder_.get_offered_rate(), channel_rate), usable_rate);
   const PathStatus& path = connection_.get_path().get_status();
-  if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay + batching_.get_frame_delay())
+  if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay + limiter_.get_frame_delay())
     ++load.delayed_flow_count;
   const ReceiveCounters reported = loss_meter_.update_counters(connection_.get_gateway_record().transport.confirmed);
   load.covered_rate = load.covered_rate + reported.covered.wire_bytes / interval;
@@ -514,6 +518,7 @@ void VideoFlow::update_bottleneck(bool has_stalled_ingest, Timestamp now) {
   signals.has_late_frames |= std::exchange(late_index_, late_index) != late_index;
   signals.is_client_slow = std::exchange(overflowed_traffic_, overflowed) != overflowed;
   signals.max_frame_rate = connection_.get_client_status().max_frame_rate;
+  signals.cpu_frame_rate = limiter_.get_frame_rate();
   signals.is_client_silent = connection_.get_silence(now) > kLimitingClientSilence;
   signals.is_uplink_limited = get_forecast(now).is_uplink_limited;
   signals.is_token_limited =

@@ -4,7 +4,7 @@
 #include "core/scheduler/keyframe_timing.h"
 #include "core/session/gateway/bottleneck.h"
 #include "core/session/gateway/encoder_control.h"
-#include "core/session/gateway/flow_batching.h"
+#include "core/session/gateway/flow_limiter.h"
 #include "core/session/gateway/keyframe_size_monitor.h"
 #include "core/session/gateway/peer_stream.h"
 #include "core/session/gateway/repeated_messages.h"
@@ -57,6 +57,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] Timestamp get_release_time() const;
   /// Returns the limits for a SessionUpdate, and remembers them as announced.
   [[nodiscard]] FlowControl take_flow_control(Timestamp now);
+  /// Returns the lower of the client's limit and that of the last take_flow_control.
+  [[nodiscard]] std::optional<FrameRate> get_frame_rate_target() const;
   /// Returns whether the client has reported an outcome for every frame received.
   [[nodiscard]] bool is_settled() const {
     return connection_.get_client_status().next_frame_index >= next_frame_index_;
@@ -134,7 +136,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   WireRate max_rate_;
   WireRate confirmed_share_ = kUnlimitedRate;  // The fair share when the client last confirmed a datagram.
   WireRate share_limit_ = kUnlimitedRate;      // `confirmed_share_` while the shares omit this flow's demand.
-  FlowBatching batching_;
+  FlowLimiter limiter_;
   PathLossMeter loss_meter_;
   BottleneckSignals bottleneck_signals_;  // Since the last update_bottleneck.
   Bottleneck bottleneck_ = Bottleneck::none;

@@ -39,9 +39,17 @@ TEST_F(UplinkPacerTest, RepaysStallWithoutBurst) {
 TEST_F(UplinkPacerTest, LowerRateForgivesAndCountsDebt) {
   send_backlog(1s);
   now_ += 40ms;
-  pacer_.set_pacing_rate(WireRate::from_mbps(5'000), now_);
+  pacer_.set_pacing_rate(WireRate::from_mbps(5'000), WireRate::from_mbps(5'000), now_);
   EXPECT_NEAR(pacer_.get_forgiven_debt().count, 47'000'000, 500'000);
   EXPECT_NEAR(send_backlog(1s), 5'000, 10);
+}
+
+TEST_F(UplinkPacerTest, RateUnderUplinkLimitKeepsDebt) {
+  send_backlog(1s);
+  now_ += 40ms;
+  pacer_.set_pacing_rate(WireRate::from_mbps(5'000), WireRate::from_mbps(9'600), now_);
+  EXPECT_EQ(pacer_.get_forgiven_debt().count, 0);
+  EXPECT_NEAR(send_backlog(1s), 5'200, 10);
 }
 
 TEST_F(UplinkPacerTest, ForgivesAndCountsDebtOverCap) {

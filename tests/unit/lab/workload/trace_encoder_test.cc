@@ -56,6 +56,20 @@ class TraceEncoderTest : public testing::Test {
   FrameIndex next_index = 0;
 };
 
+TEST_F(TraceEncoderTest, AdaptiveEncoderMergesTicksAboveFrameRateTarget) {
+  group.trace = create_trace({10'000});
+  start_encoder();
+  std::vector<SourceFrame> frames;
+  for (int tick_index = 0; tick_index < 100; ++tick_index) {
+    if (!encoder->defer_tick(10)) frames.push_back(encode_frame());
+  }
+  EXPECT_NEAR(frames.size(), 20, 1);
+  EXPECT_NEAR(frames.back().payload.size(), 22'361, 2);  // The square root of 5 ticks.
+  EXPECT_EQ(frames.back().deferral, 4 * kFrameInterval);
+  group.adaptive = false;
+  EXPECT_FALSE(encoder->defer_tick(10));
+}
+
 TEST_F(TraceEncoderTest, StartsWithKeyframeAtFirstTickAfterGrant) {
   group.feedback_lag_frames = 3;
   TraceEncoder new_encoder(scenario, {}, payloads);

@@ -22,6 +22,18 @@ class LoadedGateway {
     return *this;
   }
 
+  /// Uses all of the CPU time until `end_time`.
+  GatewayCore& exhaust_cpu_time(Timestamp end_time) {
+    SharedUplink& uplink = core_.get_uplink();
+    uplink.get_cpu_meter().set_quota_utilization(1);
+    load_.flows.light_count = load_.demands.size();
+    for (Timestamp now; now < end_time; now += kLoadInterval) {
+      std::ignore = uplink.exchange_report(0, {.scheduled_time = now}, now);
+      uplink.set_load(0, load_);
+    }
+    return core_;
+  }
+
   [[nodiscard]] bool is_congested(std::uint32_t weight = UINT32_MAX) const {
     return core_.get_availability({}, weight) == Availability::congested;
   }
@@ -77,6 +89,31 @@ TEST_P(EqualWeightTest, FullUplinkAdmitsMovesWhileAllKeep4Mbps) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Weights, EqualWeightTest, testing::Values(1U, 2U, 10U));
+
+TEST(MovePlannerTest, LackOfCpuTimeRefusesLoginsAndBalancingButNoResume) {
+  constexpr Timestamp kNow{3s};
+  LoadedGateway gateway;
+  GatewayCore& core = gateway.add_flows(50, 1, 0.01).exhaust_cpu_time(kNow);
+  EXPECT_EQ(core.get_availability(kNow), Availability::full);
+  EXPECT_EQ(core.get_coarse_load(kNow).free_slot_count, 0);
+  EXPECT_FALSE(MovePlanner(core).acquire_slot(MoveCause::session_start, kNow));
+  EXPECT_EQ(gateway.count_admitted_moves(1), 0);
+  EXPECT_TRUE(MovePlanner(core).acquire_slot(MoveCause::desktop_restarted, kNow));
+}
+
+TEST(MovePlannerTest, GatewayThatLacksCpuTimeAsksForOneMoveAtATime) {
+  LoadedGateway gateway;
+  GatewayCore& core = gateway.add_flows(50, 1, 100).exhaust_cpu_time(Timestamp{3s});
+  const SessionStatus status{.offered_rate = WireRate::from_mbps(30), .path = {.drain_rate = WireRate::from_mbps(100)}};
+  std::deque<MovePlanner> planners;
+  for (int index = 0; index < 50; ++index) planners.emplace_back(core);
+  int request_count = 0;
+  for (Timestamp now{3s}; now < Timestamp{8s}; now += 1s) {
+    for (MovePlanner& planner : planners)
+      request_count += planner.plan_move(status, WireRate::from_mbps(100), now) ? 1 : 0;
+  }
+  EXPECT_EQ(request_count, 2);  // In the fourth and fifth second.
+}
 
 TEST(MovePlannerTest, LowestWeightDecidesCongestion) {
   EXPECT_TRUE(LoadedGateway().add_flows(1, 10, 100).is_congested(1));

@@ -53,6 +53,19 @@ TEST_F(ReportedStatusTest, SlowDecoderLimitsFrameRateAndCountsAsClient) {
   }
 }
 
+TEST_F(ReportedStatusTest, LackOfCpuTimeLimitsFrameRateBesideDecoder) {
+  CpuMeter& meter = fleet_.get_gateway(0).get_core().get_uplink().get_cpu_meter();
+  client_.session->set_max_frame_rate(400);
+  meter.set_quota_utilization(2);
+  fleet_.run_for(3s);
+  EXPECT_EQ(desktop_.session->get_statistics().frame_rate_target, 15);
+  EXPECT_EQ(get_session_status().bottleneck, Bottleneck::gateway_cpu);
+  meter.set_quota_utilization(0);
+  fleet_.run_for(3s);
+  EXPECT_EQ(desktop_.session->get_statistics().frame_rate_target, 400);
+  EXPECT_EQ(get_session_status().bottleneck, Bottleneck::encoder);
+}
+
 TEST_F(ReportedStatusTest, StalledIngestIsNotAnIdleEncoder) {
   EXPECT_EQ(run_fault(desktop_.is_link_down).bottleneck, Bottleneck::desktop_link);
   EXPECT_EQ(get_seconds(Bottleneck::none), 0);

@@ -1,0 +1,41 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "support/simulated_run.h"
+
+namespace vuora {
+namespace {
+
+nlohmann::json read_shortage_summary(const SimulatedRun& run) {
+  return nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
+}
+
+/// These sessions need about two cores, and then show 10.1 Mbps of video each.
+TEST(CpuShortageTest, HalfOfTheCpuTimeLowersOnlyHeavyFrameRates) {
+  const SimulatedRun run(R"(
+    duration_s = 4
+    warmup_s = 3
+    cluster = { gateway_core_count = 1 }
+    [[groups]]
+    name = "light"
+    session_count = 100
+    trace = "traces/call_center.csv"
+    cursor_hz = 60
+    [[groups]]
+    name = "video"
+    session_count = 380
+    trace = "traces/video.csv")");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  const nlohmann::json summary = read_shortage_summary(run);
+  EXPECT_GE(summary["picture"][0]["shown_fps"].get<double>(), 59.9);
+  EXPECT_LE(summary["frame_delay"][0]["p99_ms"].get<double>(), 5);
+  EXPECT_GE(summary["picture"][1]["shown_mbps"].get<double>(), 0.4 * 10.1);
+  EXPECT_EQ(summary["picture"][1]["smooth_percent"].get<double>(), 100);
+  // The ticks that the encoders left out count in the delay.
+  EXPECT_GE(summary["frame_delay"][1]["p50_ms"].get<double>(), 16);
+}
+
+}  // namespace
+}  // namespace vuora
