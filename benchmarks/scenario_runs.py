@@ -51,25 +51,37 @@ def write_scenario(scenario: dict[str, Any], directory: Path) -> Path:
     return path
 
 
-def sample_first_gateway(runner: subprocess.Popen[bytes]) -> list[ProcessSample]:
-    """Sample the runner's oldest gateway process until either ends."""
+def sample_first_gateway(
+    runner: subprocess.Popen[bytes], handle_gateway: Callable[[int], None] | None = None
+) -> list[ProcessSample]:
+    """Sample the runner's oldest gateway process until either ends. `handle_gateway` gets its id once."""
     pid = None
+    while runner.poll() is None and not (pid := find_first_gateway(runner.pid)):
+        time.sleep(SAMPLE_INTERVAL_S / 10)
+    if pid and handle_gateway:
+        handle_gateway(pid)
     samples = []
     with contextlib.suppress(OSError):
-        while runner.poll() is None:
+        while pid and runner.poll() is None:
             time.sleep(SAMPLE_INTERVAL_S)
-            if pid := pid or find_first_gateway(runner.pid):
-                samples.append(sample_process(pid))
+            samples.append(sample_process(pid))
     return samples
 
 
 class SampledRun(Run):
     """Runs or simulates a scenario in `directory`."""
 
-    def __init__(self, scenario: dict[str, Any], command: str, directory: Path, program: Path = VUORA) -> None:
+    def __init__(
+        self,
+        scenario: dict[str, Any],
+        command: str,
+        directory: Path,
+        program: Path = VUORA,
+        handle_gateway: Callable[[int], None] | None = None,
+    ) -> None:
         arguments = [*command.split(), str(write_scenario(scenario, directory)), f"--output={directory}"]
         with subprocess.Popen([program, *arguments], stdout=subprocess.DEVNULL) as runner:
-            samples = sample_first_gateway(runner)
+            samples = sample_first_gateway(runner, handle_gateway)
         self.samples = [sample for sample in samples if sample.time_s - samples[0].time_s < scenario["duration_s"] - 1]
         super().__init__(directory, program)
 

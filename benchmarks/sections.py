@@ -131,6 +131,7 @@ COMMAND_SECTIONS = {
     "fleet_faults": "scripts/setup --no-build test && benchmarks/fleet_faults/fleet_faults.py",
     "fleet_simulated": "benchmarks/fleet_simulations.py",
     "commands": "scripts/setup --no-build test && benchmarks/command_times.py --run-count $RUN_COUNT",
+    "cpu_shortage": "for run in $(seq $RUN_COUNT); do benchmarks/cpu_shortage.py; done",
     "frame_cost": "benchmarks/frame_cost.py && benchmarks/frame_cost.py --trace call_center",
     "security_cost": "for run in $(seq $RUN_COUNT); do build/benchmarks/security_cost; done",
     "ledger_cost": 'for run in $(seq $RUN_COUNT); do build/benchmarks/ledger_cost "$DIRECTORY/$run" 1000 10; done',
