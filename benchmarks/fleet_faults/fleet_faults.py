@@ -22,6 +22,8 @@ from fleet import Gateway
 from kernel_network import ISOLATION_PREFIX
 
 REST_DURATION_S = 6
+REST_TIMEOUT_S = 40
+MAX_REST_DIAL_RATE = 1 / 200  # For each session and second.
 # A recovered fleet may use this much more CPU time than before, because a few seconds of either vary.
 REST_CPU_TOLERANCE = 1.25
 # More moves than for this share of the sessions are a wave.
@@ -41,6 +43,7 @@ class FaultBenchmark:
         self.session_count = rig.size.session_count
         self.is_verbose = is_verbose
         self.missed_count = 0
+        self.rest_cores = 0.0  # Of the gateways, after the logins.
 
     def check_target(self, name: str, value: float, maximum: float) -> None:
         self.missed_count += value > maximum
@@ -77,6 +80,16 @@ class FaultBenchmark:
         start_time = time.monotonic()
         time.sleep(duration_s)
         return self.rig.usage.get_rates(start_time, time.monotonic())
+
+    def wait_for_rest(self) -> bool:
+        """Returns whether the fleet has stopped dialling, so that the next fault is not added to the last one."""
+        deadline = time.monotonic() + REST_TIMEOUT_S
+        while (rates := self.measure_rest())["dials"] > MAX_REST_DIAL_RATE * self.session_count:
+            if time.monotonic() > deadline:
+                self.check_target("dials a second before the fault", rates["dials"], 0)
+                return False
+        self.rest_cores = self.rest_cores or rates["gateways"]
+        return True
 
     def wait_for_pictures(self, session_ids: set[int], start_time: float, timeout_s: float) -> dict[int, float]:
         """Returns the time from `start_time` to each session's next picture, which is infinite without one."""
@@ -163,30 +176,30 @@ class FaultBenchmark:
         self.check_delays("the zone's return to picture", delays.values(), 15)
         self.rig.wait_for_gateways(victims)
 
-    def check_recovery(self, rest_cores: float, start_time: float) -> None:
+    def check_recovery(self, start_time: float) -> None:
         time.sleep(5)
         cores = self.measure_rest()["gateways"]
         self.print_usage(start_time, time.monotonic())
         moved_count = len(self.list_moved_ids(start_time))
         self.check_target("sessions that moved", moved_count, MAX_MOVED_SHARE * self.session_count)
-        self.check_target("gateway cores from 5 s afterwards", cores, REST_CPU_TOLERANCE * rest_cores)
+        self.check_target("gateway cores from 5 s afterwards", cores, REST_CPU_TOLERANCE * self.rest_cores)
 
     def run_pause(self) -> None:
-        rest_cores, start_time = self.measure_rest()["gateways"], time.monotonic()
+        start_time = time.monotonic()
         self.rig.signal_gateways(self.rig.gateways, signal.SIGSTOP)
         time.sleep(3)
         self.rig.signal_gateways(self.rig.gateways, signal.SIGCONT)
-        self.check_recovery(rest_cores, start_time)
+        self.check_recovery(start_time)
 
     def run_cpu_shortage(self) -> None:
-        rest_cores, start_time = self.measure_rest()["gateways"], time.monotonic()
+        start_time = time.monotonic()
         cores = sorted(os.sched_getaffinity(0))
-        core_count = max(1, round(rest_cores / 2))
-        self.check_target("share of their CPU time that the gateways get", core_count / rest_cores, 2 / 3)
+        core_count = max(1, round(self.rest_cores / 2))
+        self.check_target("share of their CPU time that the gateways get", core_count / self.rest_cores, 2 / 3)
         self.rig.set_gateway_cores(cores[:core_count])
         time.sleep(20)
         self.rig.set_gateway_cores(cores)
-        self.check_recovery(rest_cores, start_time)
+        self.check_recovery(start_time)
 
     def run_rolling_restart(self) -> None:
         for gateway in self.rig.gateways:
@@ -259,7 +272,8 @@ def run_fleet(
         if benchmark.run_logins(options.login_duration_s):
             for name, apply_fault in faults.items():
                 print(name)
-                time.sleep(3)
+                if not benchmark.wait_for_rest():
+                    break
                 apply_fault(benchmark)
         if options.log_directory:
             rig.save_logs(options.log_directory)

@@ -72,7 +72,11 @@ def get_gateway_host(gateway_id: int) -> str:
 def count_traffic(process_id: int) -> collections.Counter[str]:
     """Returns the TCP connections that the network namespace of the process has tried to open, and its sent packets."""
     rows = [line.split() for line in Path(f"/proc/{process_id}/net/snmp").read_text().splitlines()]
-    values = {names[0] + name: value for names, row in zip(rows[::2], rows[1::2]) for name, value in zip(names, row)}
+    values = {
+        names[0] + name: value
+        for names, row in zip(rows[::2], rows[1::2], strict=True)
+        for name, value in zip(names, row, strict=True)
+    }
     return collections.Counter({name: int(values[key]) for name, key in TRAFFIC_COUNTERS.items()})
 
 

@@ -65,6 +65,7 @@ class ConnectionSet {
   [[nodiscard]] bool is_empty() const { return connections_.empty(); }
   /// Returns the minimum to the gateway that echoed last.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  [[nodiscard]] Duration get_tolerance() const { return overload_.get_tolerance(); }
   [[nodiscard]] GatewayRanking& get_ranking() { return policy_.get_ranking(); }
   [[nodiscard]] ProbePacer& get_probes() { return probes_; }
   [[nodiscard]] const DialPolicy& get_policy() const { return policy_; }
@@ -76,8 +77,8 @@ class ConnectionSet {
                             .overload_start_time = overload_.get_start_time(),
                             .lateness = overload_.get_lateness(),
                             .round_trip = round_trip_,
-                            .has_connection = !is_empty()};
-    const bool has_answering_primary = primary != nullptr && primary->is_responsive();
+                            .has_connection = !is_empty(),
+                            .has_answering_primary = primary != nullptr && primary->is_responsive()};
     bool reaches_peer = false;
     for (Connection& connection : *this) {
       if (connection.is_responsive()) {
@@ -87,7 +88,7 @@ class ConnectionSet {
         reaches_peer |= connection.reaches_peer();
       } else if (is_queued(connection)) {
         ++situation.queued_dial_count;
-        if (!has_answering_primary) {
+        if (!situation.has_answering_primary) {
           // Its successor would wait as long, and the gateway may have paid for this one.
           if (policy_.is_fleet_overloaded(now)) connection.prolong_setup(now);
         } else if (!connection.has_opened() && connection.get_parameters().dial_time < overload_.get_start_time()) {
@@ -141,10 +142,13 @@ class ConnectionSet {
   SearchResult search_ranking(const SearchPlan& plan, const Connection* primary,
                               std::invocable<Connection&> auto judge_connection, Timestamp now) {
     SearchResult result;
+    // After a restart of the fleet, a silent end is far more likely to be waiting than to be cut off.
+    const std::size_t required_count =
+        policy_.has_fleet_restarted(now) ? std::min<std::size_t>(plan.required_count, 2) : plan.required_count;
     std::size_t unviable_count = 0;
     std::size_t failed_count = 0;
     for (GatewayRanking::Entry& entry : get_ranking().get_entries()) {
-      if (result.viable_count == plan.required_count || count_needed_connections(now) >= kMaxSearchWidth) break;
+      if (result.viable_count == required_count || count_needed_connections(now) >= kMaxSearchWidth) break;
       Connection* connection = find_gateway(entry.target);
       const bool is_referred = entry.referral_time > now - kReadyTimeout || entry.invited_time;
       if (is_same_zone(entry.zone, plan.avoided_zone) && failed_count < kMaxFailedOtherZoneCount && !is_referred &&
@@ -258,7 +262,7 @@ class ConnectionSet {
     const bool has_predecessor = find_gateway(opened.get_parameters().target)->may_recover(now);
     opened.mark_opened(has_predecessor ? now + kReplacementDelay : now);
     record_result(opened, DialOutcome::opened);
-    policy_.record_handshake(opened.get_handshake_duration(), now);
+    policy_.record_handshake(now);
   }
 
   /// Finishes `refused`, whose gateway has answered with `refusal`.
@@ -409,6 +413,7 @@ class ConnectionSet {
       connection.set_heartbeat_interval(is_probed ? probe_interval : interval);
       connection.set_probing(probe_interval, is_probed && !is_relaxed);
       connection.get_echoes().set_tolerance(overload_.get_tolerance());
+      connection.get_echoes().set_own_lateness(overload_.get_own_lateness());
     }
     return is_probing && !is_relaxed;
   }

@@ -134,8 +134,8 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
     search_start_time_ = now;
     connections_.restart_search(now);
   }
-  const Duration dial_timeout =
-      (has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout) + kSetupRoundTripCount * connections_.get_round_trip();
+  const Duration dial_timeout = (has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout) +
+                                kSetupRoundTripCount * (connections_.get_round_trip() + connections_.get_tolerance());
   const auto judge_connection = [&](const ClientSideConnection& connection) {
     const ConnectionParameters& parameters = connection.get_parameters();
     const bool is_viable = (connection.is_responsive() && !connection.is_overdue()) ||

@@ -11,8 +11,9 @@ namespace vuora {
 class DialBudget {
  public:
   /// `needed`: the session lacks a primary, a destination or a standby. `optional`: it looks for a better standby.
-  /// `total`: any dial of a session in trouble, also a repeated one.
-  enum class Kind : std::uint8_t { needed, optional, total };
+  /// `total`: any dial of a session in trouble, also a repeated one. `served`: any dial that a gateway answers while
+  /// the session's primary does too.
+  enum class Kind : std::uint8_t { needed, optional, total, served };
 
   /// The jitter follows from `session_id`, so two ends that lose the fleet together dial each gateway together.
   explicit DialBudget(SessionId session_id)
@@ -58,6 +59,7 @@ class DialBudget {
   static constexpr Duration kNeededIntervalSpread = 350ms;
   /// With the client's dial that follows, a session costs a fleet at rest at most one dial a minute.
   static constexpr Duration kOptionalInterval = 2min;
+  static constexpr Duration kServedInterval = 15s;
   static constexpr int kTotalBurstCount = 16;
   static constexpr Duration kTotalInterval = 8s;
 
@@ -68,12 +70,14 @@ class DialBudget {
   };
 
   [[nodiscard]] static Bucket DialBudget::* get_bucket(Kind kind) {
+    if (kind == Kind::served) return &DialBudget::served_;
     if (kind == Kind::total) return &DialBudget::total_;
     return kind == Kind::needed ? &DialBudget::needed_ : &DialBudget::optional_;
   }
 
   Bucket needed_;
   Bucket total_{kTotalInterval, kTotalBurstCount};
+  Bucket served_{kServedInterval};
   Bucket optional_{kOptionalInterval};
   int costly_dial_count_ = 0;
 };

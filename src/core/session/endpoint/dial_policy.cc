@@ -18,6 +18,8 @@ constexpr Duration kAcceptMargin = 40ms;
 constexpr std::array<Duration, 3> kQueuedDialTimeouts{600ms, 2400ms, 10s};
 // A session still has its picture within 5 s of a gateway's start.
 constexpr Duration kMaxLoginRepeatInterval = 3s;
+// Counted from the first handshake after a restart, or from the end of the overload that follows it.
+constexpr Duration kRecoveryDuration = 3s;
 // A congested network delays the answers of all gateways for less time.
 constexpr Duration kOutageTimeout = 3s;
 // A dial after a silence of this length is free, because it may belong to an outage.
@@ -38,6 +40,8 @@ void DialPolicy::set_situation(const DialSituation& situation, Timestamp now) {
   }
   situation_ = situation;
   if (situation.purpose != DialPurpose::standby) trouble_time_ = now;
+  if (is_at_rest()) recovery_end_time_ = Timestamp::min();
+  if (has_fleet_restarted(now) && situation.overload_start_time) recovery_end_time_ = now + kRecoveryDuration;
   if (now - trouble_time_ >= kRefillDelay) budget_.refill_total();
   if (situation.purpose == DialPurpose::standby && situation.has_spare_gateway) budget_.end_backoff();
   if (!std::exchange(has_new_reset_, false) || is_fleet_restarting_ || situation.answering_count > 0 ||
@@ -87,6 +91,8 @@ bool DialPolicy::is_held(const GatewayRanking::Entry& entry, Payer payer, Timest
 bool DialPolicy::permits_dial(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const {
   if (entry.invited_time) return now >= *entry.invited_time;
   if (is_held(entry, payer, now)) return false;
+  const bool follows_desktop = role_ == Role::client && payer == Payer::prepaid && entry.failure_count == 0;
+  if (!follows_desktop && is_served_budget_spent(now)) return false;
   if (counts_towards_total(entry, payer, now) && is_budget_spent(now)) return false;
   if (is_fleet_small()) return now >= entry.retry_time;
   if (now < (situation_.has_spare_gateway ? entry.relaxed_retry_time : entry.retry_time)) return false;
@@ -121,6 +127,7 @@ bool DialPolicy::acquire_repetition(Timestamp now) {
   // A host that accepts a dial shows that the link works, so the other streams are only waiting too.
   if (!is_fleet_small() && situation_.queued_dial_count > 0 && !situation_.has_prompt_gateway) return false;
   if (situation_.overload_start_time && now < get_hold_end_time()) return false;
+  if (is_served_budget_spent(now)) return false;
   // A seed address that is too busy to accept dials looks like an outage.
   if (answer_time_ == Timestamp::min() &&
       now - dial_time_ < std::min((dial_time_ - first_dial_time_) / 2, kMaxLoginRepeatInterval))
@@ -131,6 +138,11 @@ bool DialPolicy::acquire_repetition(Timestamp now) {
   }
   dial_time_ = now;
   return true;
+}
+
+void DialPolicy::charge_served(Timestamp now) {
+  // Dials that are free, or that ran at once, leave no debt.
+  if (is_served() && !is_served_budget_spent(now)) budget_.charge_dial(DialBudget::Kind::served, now);
 }
 
 void DialPolicy::charge_total(Timestamp now) {
@@ -157,13 +169,15 @@ void DialPolicy::record_busy_gateway(const DialTarget& target, Duration retry_de
   if (situation_.purpose != DialPurpose::standby) budget_.defer_past(retry_time);
 }
 
-void DialPolicy::record_handshake(Duration duration, Timestamp now) {
+void DialPolicy::record_handshake(Timestamp now) {
+  charge_served(now);
   if (!std::exchange(is_fleet_restarting_, false)) return;
   for (GatewayRanking::Entry& entry : ranking_.get_entries()) {
     ranking_.clear_failures(entry.target, now);
     entry.consecutive_failure_count = 0;
   }
-  budget_.restart_at(now + std::max(kMeetingTimeout, 2 * duration));
+  recovery_end_time_ = now + kRecoveryDuration;
+  budget_.restart_at(now + kMeetingTimeout);
 }
 
 }  // namespace vuora

@@ -19,6 +19,7 @@ struct DialSituation {
   Duration round_trip{};
   bool has_connection = false;      // In any phase.
   bool has_prompt_gateway = false;  // Its echo is not even overdue.
+  bool has_answering_primary = false;
   /// The end is in contact with the other one, and a gateway other than the primary answers.
   bool has_spare_gateway = false;
 
@@ -32,13 +33,15 @@ class DialPolicy {
   enum class Payer : std::uint8_t { needed, optional, prepaid };
 
   DialPolicy(const EndpointConfig& config, Role role)
-      : ranking_(config, role), budget_(config.token.claims.session_id) {}
+      : ranking_(config, role), budget_(config.token.claims.session_id), role_(role) {}
 
   [[nodiscard]] GatewayRanking& get_ranking() { return ranking_; }
   /// In a small fleet, an end needs no referrals, and only the total budget.
   [[nodiscard]] bool is_fleet_small() const { return ranking_.get_known_count() <= kMaxSmallFleetSize; }
   /// Returns whether several hosts have reset their connections, and no gateway has answered since.
   [[nodiscard]] bool is_fleet_restarting() const { return is_fleet_restarting_; }
+  /// Returns whether the end is still establishing its gateways after such a restart.
+  [[nodiscard]] bool has_fleet_restarted(Timestamp now) const { return now < recovery_end_time_; }
   /// Returns whether the fleet restarts, or an earlier dial still waits in a gateway.
   [[nodiscard]] bool is_fleet_unresponsive() const { return is_fleet_restarting_ || situation_.queued_dial_count > 0; }
   /// Returns whether the end's link works, and yet its gateways answer late or not at all.
@@ -64,12 +67,17 @@ class DialPolicy {
   /// The host of `target` has reset or refused a connection.
   void record_reset(const DialTarget& target, Timestamp now);
   void record_busy_gateway(const DialTarget& target, Duration retry_delay, Timestamp now);
-  void record_handshake(Duration duration, Timestamp now);
+  void record_handshake(Timestamp now);
 
  private:
   /// Returns the time before which another dial would only add to the fleet's load.
   [[nodiscard]] Timestamp get_hold_end_time() const;
   [[nodiscard]] bool is_held(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const;
+  [[nodiscard]] bool is_served() const { return situation_.has_answering_primary && !is_fleet_small(); }
+  [[nodiscard]] bool is_served_budget_spent(Timestamp now) const {
+    return is_served() && !budget_.permits_dial(DialBudget::Kind::served, now);
+  }
+  void charge_served(Timestamp now);
   void charge_total(Timestamp now);
   /// Returns whether the total budget applies. In an outage it does not: dials then reach no gateway, and must find its
   /// end.
@@ -80,9 +88,11 @@ class DialPolicy {
 
   GatewayRanking ranking_;
   DialBudget budget_;
+  Role role_;
   DialSituation situation_;
   bool is_fleet_restarting_ = false;
   Timestamp restart_time_;
+  Timestamp recovery_end_time_ = Timestamp::min();
   Timestamp answer_time_ = Timestamp::min();
   Timestamp first_dial_time_ = kNever;
   Timestamp dial_time_ = Timestamp::min();  // Of the latest dial of any kind.

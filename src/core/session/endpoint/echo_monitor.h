@@ -34,8 +34,11 @@ class EchoMonitor {
   [[nodiscard]] bool has_lateness_sample() const { return lateness_time_.has_value(); }
   /// Returns the peak of the recent samples. It decays only with new ones.
   [[nodiscard]] Duration get_lateness() const { return lateness_; }
-  /// Returns the lower of the last two samples, which ignores a lone stall.
-  [[nodiscard]] Duration get_lasting_lateness() const { return std::min(last_samples_[0], last_samples_[1]); }
+  /// Returns the lower of the last two samples, which ignores a lone stall, or else the end's own lateness.
+  [[nodiscard]] Duration get_lasting_lateness() const {
+    return std::max(std::min(last_samples_[0], last_samples_[1]), own_lateness_);
+  }
+  void set_own_lateness(Duration lateness) { own_lateness_ = lateness; }
   /// Every echo is due this much later, also the ones that are already unanswered.
   void set_tolerance(Duration tolerance) { tolerance_ = tolerance; }
   [[nodiscard]] Duration get_tolerance() const { return tolerance_; }
@@ -85,6 +88,7 @@ class EchoMonitor {
   Duration lateness_{};
   std::array<Duration, 2> last_samples_{};
   std::optional<Timestamp> lateness_time_;
+  Duration own_lateness_{};
   Duration tolerance_{};
   // The latest uninterrupted run of answers from other gateways while this gateway's echo was due.
   std::optional<Timestamp> other_echo_time_;

@@ -22,6 +22,9 @@ constexpr Duration kMaxStopDelay = 300ms;
 // A desktop whose link works has reached another gateway by then, if there is one. If an outage has dropped the dial
 // that the silence started, its repetition comes later.
 constexpr Duration kIsolationTimeout = 750ms;
+// After two moves from answering gateways within this time, a third needs a cut of kRepeatedReportTimeout.
+constexpr Duration kSuspicionMoveWindow = 40s;
+constexpr Duration kRepeatedReportTimeout = 3s;
 
 }  // namespace
 
@@ -309,19 +312,28 @@ bool EpochController::is_primary_stalling(Timestamp now) const {
   }) == nullptr;
 }
 
+bool EpochController::has_moved_too_often(Timestamp now) const {
+  return suspicion_move_times_.back() > now - kSuspicionMoveWindow && !connections_.get_policy().is_fleet_small();
+}
+
+bool EpochController::is_primary_reported(Timestamp now) const {
+  return primary_->is_reported_failed(now) &&
+         !(has_moved_too_often(now) && primary_->has_delivered_since(now - kRepeatedReportTimeout));
+}
+
 std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
   if (primary_ == nullptr) return move_cause_;
-  if (primary_->is_reported_failed(now) && !primary_->get_echoes().has_failed()) return MoveCause::client_report;
+  if (is_primary_reported(now) && !primary_->get_echoes().has_failed()) return MoveCause::client_report;
   const EchoMonitor& echoes = primary_->get_echoes();
-  if ((primary_->is_degraded() || is_primary_stalling(now)) && !echoes.has_failed() &&
-      !connections_.get_policy().is_fleet_overloaded(now))
+  const bool is_move_futile = connections_.get_policy().is_fleet_overloaded(now) || has_moved_too_often(now);
+  if ((primary_->is_degraded() || is_primary_stalling(now)) && !echoes.has_failed() && !is_move_futile)
     return MoveCause::gateway_degraded;
   if (echoes.is_silent() || (placement_.is_client_distant() && echoes.get_unanswered_time() >= kEarlySearchTimeout)) {
     return MoveCause::gateway_silent;
   }
   if (pending_move_ && now < pending_move_->expiry_time) return pending_move_->request.cause;
   // The client may be cut off from every connected gateway, and then needs another one to report through.
-  if (!primary_->reaches_peer() && !connections_.get_policy().is_fleet_overloaded(now)) return MoveCause::client_report;
+  if (!primary_->reaches_peer() && !is_move_futile) return MoveCause::client_report;
   return std::nullopt;
 }
 
@@ -366,9 +378,11 @@ void EpochController::move_session(DesktopSideConnection& destination, MoveCause
          connections_.has_replacement(*primary_))) {
       return;
     }
-    if (cause == MoveCause::client_report && !primary_->is_reported_failed(now)) return;
+    if (cause == MoveCause::client_report && !is_primary_reported(now)) return;
     if (cause == MoveCause::client_report && is_tunnel_open_ && primary_->is_responsive())
       is_gateway_fault_excluded_ = true;
+    if (cause == MoveCause::client_report || cause == MoveCause::gateway_degraded)
+      suspicion_move_times_ = {now, suspicion_move_times_.front()};
     connections_.record_failure(*primary_);
     primary_->start_close(CloseReason::session_moved, now);
     end_epoch(cause, now);

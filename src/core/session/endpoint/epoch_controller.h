@@ -85,6 +85,10 @@ class EpochController {
   void track_outage(Timestamp now);
   /// Reports whether the gateways that answer are all full or draining, and returns whether any of those is full.
   bool update_refusal(const Placement::Decision& decision, MoveCause cause, Timestamp now);
+  /// Returns whether the session has left so many answering gateways lately that its own network is the likely cause.
+  [[nodiscard]] bool has_moved_too_often(Timestamp now) const;
+  /// Returns whether the client has reported the primary as failed, for long enough to leave it.
+  [[nodiscard]] bool is_primary_reported(Timestamp now) const;
   /// Returns why the session needs another primary, if it does.
   [[nodiscard]] std::optional<MoveCause> find_move_cause(Timestamp now) const;
   /// Takes the next step of a planned move, and returns whether it must now proceed without a keyframe.
@@ -116,6 +120,8 @@ class EpochController {
   std::optional<Timestamp> replacement_time_;
   Epoch highest_client_epoch_ = 0;
   std::optional<Timestamp> path_wait_deadline_;
+  // Of the last moves from a gateway that still answered the desktop, newest first.
+  std::array<Timestamp, 2> suspicion_move_times_{Timestamp::min(), Timestamp::min()};
   bool is_awaiting_slot_ = false;
   DesktopState state_;
 };

@@ -24,6 +24,7 @@ class OverloadMonitor {
 
   [[nodiscard]] std::optional<Timestamp> get_start_time() const { return start_time_; }
   [[nodiscard]] Duration get_lateness() const { return std::max(common_lateness_, repeated_own_lateness_); }
+  [[nodiscard]] Duration get_own_lateness() const { return repeated_own_lateness_; }
   /// Returns how much later every echo is due.
   [[nodiscard]] Duration get_tolerance() const { return compute_tolerance(common_lateness_); }
 

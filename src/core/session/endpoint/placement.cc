@@ -285,8 +285,8 @@ Viability Placement::judge_viability(const DesktopSideConnection& connection, st
     return has_client() || connections_.get_policy().is_fleet_small() ? Viability::unsuitable : Viability::viable;
   }
   const bool is_urgent = move_cause && !needs_bandwidth && !is_balancing_move(*move_cause);
-  const Duration timeout =
-      (is_urgent ? kUrgentReadyTimeout : kReadyTimeout) + (kSetupRoundTripCount * client_round_trip_);
+  const Duration timeout = (is_urgent ? kUrgentReadyTimeout : kReadyTimeout) +
+                           (kSetupRoundTripCount * (client_round_trip_ + connections_.get_tolerance()));
   return connection.get_usable_time() > now - timeout ? Viability::viable : Viability::unreachable;
 }
 

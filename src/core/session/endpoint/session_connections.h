@@ -232,8 +232,8 @@ class SessionConnections : public Interface {
   // The resolution of dial, release and close timers, which need no timer of their own.
   static constexpr Duration kUpdateInterval = EchoMonitor::kMaxTimeStep;
   static constexpr Duration kUrgentUpdateInterval = 25ms;
-  // At rest, each heartbeat and each echo causes an update anyway.
-  static constexpr Duration kRestUpdateInterval = 500ms;
+  // At rest, each heartbeat and each echo causes an update anyway. A longer interval would hide own lateness.
+  static constexpr Duration kRestUpdateInterval = 250ms;
   static constexpr Duration kDeliveryTimeout = 3s;
   // The rest is for the connections' own close and linger timeouts.
   static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
