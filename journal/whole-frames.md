@@ -65,19 +65,15 @@ train of padding just before it: a background turn cut the bucket to the usual d
 ## Costs
 
 - Where 20 light users get a keyframe together, the designers' p99 rises from 37-41 ms to 72-80 ms: those 6.5 MB now precede them.
+  Of 290 designers' frames over 45 ms in one run, 247 were captured within 200 ms of the two drags. A designer is at its share and has no
+  tokens, and the keyframes hold the uplink for about 80 ms. Serving them more slowly would miss the draggers' own target.
 - Beside a storm whose keyframes borrow, video sessions at or near their share wait longer: a p99 of 23 to 32 ms, from 7 to 9.
 - A storming encoder is asked for more keyframes.
 
 ## Open
 
 - At 9 Mbps a keyframe lacks 6% of a second, which is more than the window's ceiling permits from rest. 0.65 is shown.
-- Of random storms 1 to 200, on which I debugged, 4 break `fair_share` by up to 3.6 points; 13 broke a clause before. Three of the
-  four have a stall. Of the unseen storms 2,001 to 2,200, 2 do, and 14 did.
-- `scenarios/demo.toml` still broke `fair_share` in one of ten real runs, by 15.7% in a window that begins just before its
-  storm. I traced it. Before the storm, a fixed encoder's flow was forecast at its share of 12 Mbps, and served at 25 to 40. The
-  deltas behind each granted keyframe seemed excess, so it asked for three keyframes in 200 ms and discarded those deltas. The ideal
-  server still holds them when the storm begins, and the flow has nothing to send. The fault is older than this design, and also
-  shows on gateways that fixed encoders nearly fill. A forecast from the flow's measured service might end that loop.
+- [storm-start.md](storm-start.md) continues with the storms that broke `fair_share`.
 - A small keyframe of the encoder's own, in the middle of a storm, replaces the queue and leaves the flow little to send. With 12
   sessions, that broke the share in 2 of 12 runs, by 15 and 18%. Before, 2 of 8 of those runs broke it.
 - The frame queue's forecast ignores a light flow's tokens, so a keyframe that they cover can still cause a needless request.

@@ -9,13 +9,15 @@ constexpr Duration kMaxDeficit = 37ms;
 constexpr Duration kMaxSurplus = 50ms;
 /// A flow needs this long to take a turn, so the windows that end in these steps also count.
 constexpr std::int64_t kLookaheadStepCount = 2;
+/// A window counts as backlogged from up to a frame's deadline before a large backlog; see journal/storm-start.md.
+constexpr Duration kEarlierWindowSpan = 250ms;
 /// A lead that would break the first window is repaid as late as this fraction of the share permits.
 constexpr double kRepaymentFraction = 0.5;
 
 }  // namespace
 
 ShareWindow::ShareWindow(VirtualTime lead, Timestamp now)
-    : first_step_(now.time_since_epoch() / kStep), step_(first_step_) {
+    : first_step_((now - kEarlierWindowSpan).time_since_epoch() / kStep), step_(now.time_since_epoch() / kStep) {
   leads_.fill(lead);
 }
 

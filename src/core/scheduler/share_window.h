@@ -21,7 +21,7 @@ class ShareWindow {
     return Timestamp{(now.time_since_epoch() / kStep + 1) * kStep};
   }
 
-  /// Windows that start before `now` set no limit.
+  /// The flow had `lead` for a short time before `now` too. Windows that start earlier set no limit.
   ShareWindow(VirtualTime lead, Timestamp now);
 
   void record_lead(VirtualTime lead, Timestamp now);

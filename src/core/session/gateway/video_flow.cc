@@ -22,6 +22,9 @@ constexpr Duration kMaxJitterOfUntestedEstimate = 400us;
 constexpr double kMaxSlowPathRatio = 1.6;
 /// A fair share over this multiple of the service rate stems from mean demands that omit many flows' large frames.
 constexpr double kMaxSteadyShareRatio = 1.5;
+/// With spare capacity, the other backlogs end and the service rises. A needless keyframe of an encoder that ignores
+/// budgets also costs more than the deltas that it replaces; see journal/storm-start.md.
+constexpr double kSpareServiceGain = 1.5;
 /// A dropped tick breaks no reference, so it needs a grant only if no other tick follows it within this time.
 constexpr Duration kRefreshDelay = 100ms;
 /// The same while the encoder repays a keyframe, when another one would cause the next drops.
@@ -146,7 +149,8 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
   } else if (descriptor.is_keyframe() && oversized_index_ == current_frame_index_) {
     abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
   }
-  queue_.push_frame(std::move(frame), size, is_granted, get_forecast(now));
+  const ServiceForecast forecast = descriptor.is_keyframe() ? get_forecast(now) : get_delta_forecast(now);
+  queue_.push_frame(std::move(frame), size, is_granted, forecast);
   return true;
 }
 
@@ -196,6 +200,7 @@ Timestamp VideoFlow::advance_flow(Timestamp now) {
   }
   const WireBytes backlog = get_started_size() + queue_.get_size();
   const Duration queue_delay = backlog.count > 0 ? backlog / std::min(get_frame_service_rate(), get_rate_limit()) : 0ns;
+  service_meter_.record_service(connection_.get_gateway_record().transport.sent.wire_bytes, backlog.count > 0, now);
   is_planned_request_due_ = keyframe_timing_.has_recent_keyframe(now) ? decide_planned_request(now) : std::nullopt;
   const Timestamp grant_time = get_grant_time();
   // The flow's own weight must not yet count in the forecast.
@@ -360,6 +365,14 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
           .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now),
           .answer_time = now + encoder_.get_admission().get_answer_delay_bound(),
           .plan = keyframe_timing_.has_recent_keyframe(now) ? find_plan(now) : std::nullopt};
+}
+
+ServiceForecast VideoFlow::get_delta_forecast(Timestamp now) const {
+  ServiceForecast forecast = get_forecast(now);
+  if (forecast.is_uplink_limited && !share_.is_overloaded() && encoder_.is_unresponsive()) {
+    forecast.rate = std::max(forecast.rate, std::min(service_meter_.get_rate() * kSpareServiceGain, get_rate_limit()));
+  }
+  return forecast;
 }
 
 WireRate VideoFlow::get_planned_rate() const {

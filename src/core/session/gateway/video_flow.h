@@ -2,6 +2,7 @@
 
 #include "core/scheduler/flow_share.h"
 #include "core/scheduler/keyframe_timing.h"
+#include "core/scheduler/service_meter.h"
 #include "core/session/gateway/bottleneck.h"
 #include "core/session/gateway/encoder_control.h"
 #include "core/session/gateway/flow_limiter.h"
@@ -87,6 +88,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void discard_requested_frame(LossReason reason, Timestamp now);
   void report_losses(Timestamp now);
   [[nodiscard]] ServiceForecast get_forecast(Timestamp now) const;
+  /// The same for a delta frame, which may count on the service that the flow has lately had.
+  [[nodiscard]] ServiceForecast get_delta_forecast(Timestamp now) const;
   /// Returns the rate that the flow can expect until a frame's deadline.
   [[nodiscard]] WireRate get_planned_rate() const;
   [[nodiscard]] std::optional<ServicePlan> find_plan(Timestamp now) const;
@@ -124,6 +127,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   bool is_path_stalled_ = false;          // As of the last advance_flow. The flow then claims no share and no grants.
   bool has_standing_queue_ = false;       // The current frame waited long for its start, and had others behind it.
   Timestamp refresh_time_ = kNever;       // When a change that the encoder has dropped needs a grant.
+  ServiceMeter service_meter_;
   KeyframeTiming keyframe_timing_;
   std::optional<bool> is_planned_request_due_;  // As of the last advance_flow; see decide_planned_request.
   KeyframeSizeMonitor keyframe_monitor_;

@@ -62,6 +62,30 @@ TEST(WholeFrameTest, KeepsSharesThroughStallWhileFramesBorrow) {
   EXPECT_GE(summary["traffic"][0]["shown_per_wire"].get<double>(), 0.7);
 }
 
+TEST(WholeFrameTest, LightFlowRepaysItsKeyframeInWindowsThatBeginBeforeTheStorm) {
+  for (int seed = 1; seed <= 4; ++seed) {
+    simulate_summary(fmt::format(R"(
+      seed = {}
+      duration_s = 3.5
+      cluster = {{uplink_mbps = 110, thread_count = 3}}
+      accounts = [{{name = "storm", max_mbps = 60}}]
+      events = [
+        {{at_s = 2, action = "force_keyframe", group = "storm", size_bytes = 150000, repeat_every_s = 0.08, repeat_count = 18}},
+      ]
+      [[groups]]
+      name = "designer"
+      session_count = 1
+      trace = "traces/designer.csv"
+      [[groups]]
+      name = "storm"
+      session_count = 8
+      trace = "traces/office.csv"
+      adaptive = false
+      keyframe_bytes = 100000)",
+                                 seed));
+  }
+}
+
 TEST(WholeFrameTest, LightFlowSendsOneKeyframeAtTheRateOfItsLink) {
   // The keyframe takes 26 ms on the link, and 160 ms at the share.
   EXPECT_LT(simulate_light_keyframes(1)["frame_delay"][0]["p999_ms"].get<double>(), 70);
