@@ -78,7 +78,8 @@ It had two ways into that state:
 Jitter makes part of the flow's own queue seem foreign, so after a fall the first rule counts the whole queue while the flow fills the link.
 That took two links with 5 and 10 ms of jitter from 3 to 1 failing runs of 24. Ignoring failed recoveries after *every* fall froze a fixed
 encoder behind a real download for 11 s. Such encoders behind five downloads show -3 to +7% of their earlier rate.
-Noise can still lower the arrival rate by the 4% that counts as a fall: one session did so at 5 ms of jitter, and 128 others did not.
+A fall of 4% counted at first, which 5 ms of jitter imitated in one session of about 150. With 8%, the case passes at 24 new seeds of 24.
+With real processes, two of four fixed encoders were sent 2.6 to 3.3 Mbps after the third second before, and none over 2.0 now (one run each).
 The picture of a fixed 6 Mbps encoder still freezes for 3 to 7 s, because promise 3 lets the queue drain by only a few percent.
 
 ## Bursts of loss

@@ -226,7 +226,7 @@ void BacklogRegulator::detect_standing_queue(Duration queue_delay, Duration roun
   const Duration age = report_time_ - drain_time_ - round_trip - queue_delay;
   // Another flow takes what this one yields. On a link of its own, the arrival rate settles after a fall, and stays.
   if (age < kDrainProgressTimeout / 2) settled_share_ = std::min(share_, peak_rate_);
-  const bool is_displaced = !is_share_used || share_ < settled_share_ * (1 - kLongDrainFraction);
+  const bool is_displaced = !is_share_used || share_ < settled_share_ * (1 - (2 * kLongDrainFraction));
   if (queue_delay > kStandingQueueDelay && (is_competing() || (age > kDrainProgressTimeout && is_displaced))) {
     competition_end_time_ = report_time_ + kCompetitionDuration;
   } else if (overflow_.excess_count > kOverflowRunCount) {
