@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Starts gateway processes and a real PostgreSQL server on loopback, with a policy table of release 0.3.0 to import.
 Measures revocations on one gateway, and then a shift's ends spread over all, beside a few streaming sessions.
-Run `scripts/setup test` first. $VUORA_BUILD_DIRECTORY selects the build."""
+Run `scripts/setup test` first.
+$VUORA_BUILD_DIRECTORY selects the build; one of release 0.3.0 needs --session-count 0."""
 
 import argparse
 import contextlib
@@ -68,6 +69,10 @@ def measure_cpu_s(gateways: list[Gateway]) -> float:
     return sum(sample_process(gateway.process.pid).cpu_s for gateway in gateways)
 
 
+def read_peak_memory_mb(gateway: Gateway) -> float:
+    return int(Path(f"/proc/{gateway.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1e3
+
+
 def print_phase(
     fleet: Fleet, origins: list[Gateway], action: str, ids: range, caller_count: int, limit_s: float
 ) -> None:
@@ -128,7 +133,7 @@ def run_benchmark(fleet: Fleet, archive_url: str, arguments: argparse.Namespace)
         shift_ids = range(2 * 10**6, 2 * 10**6 + 30_000)
         print_phase(fleet, gateways, "end", shift_ids, arguments.caller_count, 2 * arguments.phase_s)
         causes = Counter(cause for session in sessions for cause in session.desktop.activation_causes)
-        memory_mb = max(sample_process(gateway.process.pid).rss_mb for gateway in gateways)
+        memory_mb = max(read_peak_memory_mb(gateway) for gateway in gateways)
         print(f"activations of the streaming sessions: {dict(causes)}; at most {memory_mb:.0f} MB resident")
 
 
