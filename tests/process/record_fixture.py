@@ -18,7 +18,7 @@ from pathlib import Path
 from unittest import mock
 
 from fleet import Fleet
-from lab import VUORA_BINARY, ExternalService, query_ledger, run_program
+from lab import VUORA_BINARY, ExternalService, query_ledger, run_program, run_vuora
 from live_session import LiveSession
 
 
@@ -68,6 +68,7 @@ def record_fleet(fleet, output_directory):
         for gateway in fleet.start_together(gateways):
             gateway.run_command("session", "end", 8)
         fleet.close()
+        run_vuora("archive", "copy", "--from", fleet.directory / "archive.sqlite", "--to", postgres.urls[0])
         dump = run_program("pg_dump", "--no-owner", postgres.urls[0]).stdout
         statements = [line for line in dump.splitlines() if not line.startswith(("--", "\\restrict", "\\unrestrict"))]
         (output_directory / "archive.sql.xz").write_bytes(lzma.compress("\n".join(statements).encode()))

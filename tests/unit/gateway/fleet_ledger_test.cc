@@ -245,7 +245,7 @@ TEST_F(FleetLedgerTest, WipedArchiveDoesNotBookALateHandoverOfAnExpiredConnectio
   std::ignore = ArchiveRetention({.gateway_id = 1, .data_directory = get_data_directory(1), .archive_retention = 24h})
                     .delete_expired_connections(archive_, {.wall = kFirstMinute + 48h});
   std::filesystem::remove(location_);
-  const auto archive = std::make_shared<SqlArchive>(location_, SqlOptions{.is_writer = true});
+  auto archive = std::make_shared<SqlArchive>(location_, SqlOptions{.is_writer = true});
   archive->write_batch(1, {make_entry(make_gateway_record(9), RecordOrigin::handover, kFirstMinute + 48h)}, {});
   EXPECT_EQ(read_stopped_ledgers({location_, {get_data_directory(1)}}).size(), 0);
   ExpiredKeyMirror(get_data_directory(1)).restore_keys([&] { return archive; }, [] { return false; });
