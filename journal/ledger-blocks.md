@@ -19,3 +19,8 @@ late report corrects earlier minutes. The total up to a boundary is each counter
   and the two beside each boundary: 0.55 million, with SQLite's part.
 
 Rows of earlier releases are read as before, and an upload converts its connection's. A conversion of the whole table at the first start would block uploads for hours.
+
+## Size
+
+`ledger_shift.py growth` gives 3.32 GB for a shift, measured before the index added 11 bytes to each block, or 1%. A block has 820 bytes on average, and a fifth of the table is free space from rewrites.
+Rewriting a block each minute costs 48 GB of WAL for a shift, against an estimate of 36 GB for the rows, from real sessions. Blocks of five minutes would lower that, and exceed the size target.

@@ -35,3 +35,13 @@ The rows of `--history` inside a range are not checked, only its two ends. A sta
 - While a fleet changes its archive, queries fail until every gateway has moved. They already failed until the copy.
 - `--archive` without a time range checks no progress, so that the archive of a finished run stays readable. Its `record` column shows what is open or may lack its tail.
 - The restricted role stays, because the operations page of 0.3.0 describes it. It needs `CREATE` once, for the tables of this release.
+- A requested upload takes about 20 round trips to the database. A session's status allows it 2 s, so a database that is over 100 ms away causes its warning.
+
+## Earlier reproducers
+
+They were run with one shared archive in place of a file for each host. `full-disk-moves-closed-sessions` failed at first: the SQLite archive was on the full disk, so the gateway could not
+upload. A query now reads the local data directory whenever the local upload fails. These no longer apply, besides those in [the policy log's entry](policy-log.md#earlier-reproducers):
+
+| Reproducer | Why |
+| --- | --- |
+| `containers-delete-slots`, `containers-omit-peers`, `former-writer-hidden`, `hung-disk-stops-revocations` | Their gateways have separate SQLite files, and exit with 2. |

@@ -23,12 +23,15 @@ struct SqlCondition {
     text.append(" AND ").append(term);
     parameters.push_back(encode_column(value));
   }
+
+  void add_partition(ConnectionPartition partition) {
+    if (partition.count > 1) add_term(fmt::format("(connection_id & {}) = ?", partition.count - 1), partition.index);
+  }
 };
 
-SqlCondition create_connection_condition(const LedgerFilter& filter, ConnectionPartition partition = {}) {
+SqlCondition create_connection_condition(const LedgerFilter& filter, ConnectionPartition partition) {
   SqlCondition condition;
-  if (partition.count > 1)
-    condition.add_term(fmt::format("(connection_id & {}) = ?", partition.count - 1), partition.index);
+  condition.add_partition(partition);
   if (filter.session_id) condition.add_term("session_id = ?", *filter.session_id);
   if (filter.account) condition.add_term("account = ?", *filter.account);
   if (filter.gateway_id) condition.add_term("gateway_id = ?", *filter.gateway_id);
@@ -133,11 +136,12 @@ void ArchiveReader::verify_range_bounds(const LedgerFilter& filter, ConnectionPa
   minutes_.value().verify_bounds(keys);
 }
 
-void ArchiveReader::verify_filter(const LedgerFilter& filter) {
+void ArchiveReader::verify_filter(const LedgerFilter& filter, ConnectionPartition partition) {
   const std::string_view minute_keys = minutes_.value().get_key_table();
-  const auto redundant_table = select_redundant_table(*connection_, filter, schema_, minute_keys);
+  auto redundant_table = select_redundant_table(*connection_, filter, schema_, minute_keys);
   if (!redundant_table) return;
-  const SqlCondition condition = create_connection_condition(filter);
+  redundant_table->second.add_partition(partition);
+  const SqlCondition condition = create_connection_condition(filter, partition);
   SqlValues parameters = redundant_table->second.parameters;
   parameters.insert(parameters.end(), condition.parameters.begin(), condition.parameters.end());
   std::vector<ConnectionKey> keys_outside_range;
@@ -239,7 +243,7 @@ void ArchiveReader::visit_histories(const LedgerFilter& filter, ConnectionPartit
                                                                             std::move(history)};
   };
   if (minutes_) {
-    if (partition.index == 0) verify_filter(filter);
+    verify_filter(filter, partition);
     verify_range_bounds(filter, partition);
     select_matching_rows(kConnectionColumns, filter, partition, visit_row);
     // These rows do not match by themselves, but may be the baseline of a log's entry that does.

@@ -24,7 +24,7 @@ class ArchiveReader {
   void select_matching_rows(std::string_view columns, const LedgerFilter& filter, ConnectionPartition partition,
                             const SqlRowVisitor& visit_row);
   /// Throws ArchiveError if damage hides a connection from `filter`, although another table names it.
-  void verify_filter(const LedgerFilter& filter);
+  void verify_filter(const LedgerFilter& filter, ConnectionPartition partition);
   /// Throws ArchiveError if a damaged `first_minute` or `last_minute` hides that a connection exceeds the time range.
   void verify_range_bounds(const LedgerFilter& filter, ConnectionPartition partition);
   /// Adds the entries that the sum over the filter's range needs to each of `connections`, and visits the result.
