@@ -90,6 +90,7 @@ Their fleets now share one archive, because a file on each host is refused. That
   slow each end to a second while a host is silent. A refused call fails at once, so that peer is now called again for each block. Only one that timed out, and has sent nothing since, is skipped.
 - **Memory of an import.** The proposer sent a block of 20 MB to 39 peers at once, with three copies of each. Smaller blocks would not help, because a peer that falls behind gets a snapshot.
   Updates of 1 MB or more now leave a gateway at 200 MB a second at most, and the peers also fetch from each other and the database.
+  With 10 gateways and 1,000,000 entries, the highest peak fell from 1,038 to 705 MB, in one run each.
 
 ## What was given up
 
