@@ -241,6 +241,9 @@ struct AttachedClient {
 
 /// A change of a ledger record reaches the desktop within this time.
 inline constexpr Duration kCheckpointInterval = 75ms;
+/// The same while a light session's frames have this `max_echo_delay`, for the counts that the client's reports
+/// confirm within kCheckpointInterval.
+inline constexpr Duration kSteadyCheckpointInterval = 160ms;
 
 /// The heartbeat echo, ledger checkpoint and rate target. Also sent after Welcome and when the client changes.
 struct SessionUpdate {

@@ -54,6 +54,12 @@ class IngestChannel {
   [[nodiscard]] bool has_datagram_path() const { return datagram_size_ > 0; }
   /// Returns whether even large messages take datagrams, because TCP's timeouts would stall them.
   [[nodiscard]] bool is_bypassing_stream() const { return may_use_datagrams() && is_lossy(); }
+  /// Returns whether the messages take datagrams at a low rate, and none has been lost recently.
+  [[nodiscard]] bool is_light_and_lossless() const {
+    return may_use_datagrams() && !is_lossy() && light_limit_.get_ready_time() <= now_;
+  }
+  /// Returns the minimum, or Duration::max() before the first sample.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   /// Returns about how many bytes wait for room in the window of datagrams.
   [[nodiscard]] std::size_t get_queued_size() const { return outgoing_.get_queued_count() * datagram_size_; }
   /// These two omit the datagrams that a socket's overflow may explain.

@@ -26,6 +26,8 @@ constexpr Duration kMaxLocalRoundTrip = 5ms;
 constexpr Duration kMaxHeartbeatGap = 10s;
 // The echo carries the acknowledgment of a message, unless it is this late.
 constexpr Duration kEchoAcknowledgmentSlack = 10ms;
+// At this frame rate the next frame reveals a lost one, so its acknowledgment may take longer.
+constexpr Duration kMaxSteadyFrameInterval = 25ms;
 
 struct FramePrefix {
   DesktopToGateway header;
@@ -45,7 +47,7 @@ void DesktopSideConnection::open_ingest(SessionId session_id, const ChannelSecre
 }
 
 void DesktopSideConnection::send_encoded_message(ByteView message, ByteView payload) {
-  const Duration echo_delay = std::exchange(next_echo_delay_, kCheckpointInterval);
+  const Duration echo_delay = std::exchange(next_echo_delay_, frame_echo_delay_);
   if (ingest_) ingest_->send_message(message, payload, echo_delay + kEchoAcknowledgmentSlack);
 }
 
@@ -199,8 +201,10 @@ Timestamp DesktopSideConnection::get_probe_time() const {
 }
 
 void DesktopSideConnection::send_heartbeat(Timestamp now) {
+  frame_echo_delay_ = kCheckpointInterval;
   if (static_ticks_ && now >= static_report_time_) {
     static_report_time_ = now + kStaticReportInterval;
+    next_echo_delay_ = get_heartbeat_interval() + kSharedUpdateSlack;
     send_peer_message(PeerChannel::reliable, LossList{{*static_ticks_}});
   }
   if (now >= get_probe_time()) {
@@ -220,10 +224,19 @@ Timestamp DesktopSideConnection::convert_capture_time(Timestamp time, Timestamp 
   return get_earliest_gateway_time(time, now) + (route_round_trip / 2);
 }
 
+bool DesktopSideConnection::is_steady(Timestamp now) const {
+  // A distant client's resume has no time to spare, and a gateway that asks for probes needs frequent echoes.
+  return last_frame_time_ > now - kMaxSteadyFrameInterval && ingest_ && ingest_->is_light_and_lossless() &&
+         !is_probed() && health_.probe_interval.milliseconds == 0 && availability_ != Availability::degraded &&
+         attachment_ && attachment_->client.round_trip.to_duration() <= kLongRoundTrip;
+}
+
 void DesktopSideConnection::send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now) {
   flush_static_ticks();
+  frame_echo_delay_ = is_steady(now) ? kSteadyCheckpointInterval : kCheckpointInterval;
+  last_frame_time_ = now;
   descriptor.capture_time = convert_capture_time(descriptor.capture_time, now);
-  send_record(FramePrefix{FrameHeader{create_heartbeat(kCheckpointInterval, now)}, descriptor}, payload);
+  send_record(FramePrefix{FrameHeader{create_heartbeat(frame_echo_delay_, now)}, descriptor}, payload);
 }
 
 void DesktopSideConnection::detach_client(std::uint64_t instance_id) {

@@ -133,10 +133,14 @@ class DesktopSideConnection final : public GatewayConnection, private IngestChan
   /// A degraded gateway needs no test, whose probes would only add to the backlog of a lossy stream.
   [[nodiscard]] bool is_tested() const { return is_probed() && !is_degraded(); }
   [[nodiscard]] Timestamp get_probe_time() const;
+  /// Returns whether a frame sent now may ask for an echo only within kSteadyCheckpointInterval.
+  [[nodiscard]] bool is_steady(Timestamp now) const;
   void flush_static_ticks();
 
   std::unique_ptr<IngestChannel> ingest_;
-  Duration next_echo_delay_ = kCheckpointInterval;  // Within which the gateway answers the next message.
+  Duration next_echo_delay_ = kCheckpointInterval;   // Within which the gateway answers the next message.
+  Duration frame_echo_delay_ = kCheckpointInterval;  // The same for each message, until the frames pause.
+  Timestamp last_frame_time_ = Timestamp::min();
   std::optional<Attachment> attachment_;
   Availability availability_ = Availability::available;
   std::optional<Timestamp> usable_time_;

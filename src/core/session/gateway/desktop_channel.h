@@ -18,6 +18,10 @@ class DesktopChannel final : private IngestChannel::Output {
     return channel_;
   }
   [[nodiscard]] Timestamp get_next_timeout() const { return channel_.get_next_timeout(); }
+  /// Returns whether the path adds so little delay that a checkpoint is acknowledged with the next frame.
+  [[nodiscard]] bool is_short_and_lossless() {
+    return get_channel().is_light_and_lossless() && channel_.get_round_trip() <= 3ms;
+  }
 
   void send_message(const GatewayToDesktop& message);
   /// As in IngestChannel. It also returns nothing for another IP address than the stream's, or over the rate limit.

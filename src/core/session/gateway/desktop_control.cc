@@ -5,6 +5,10 @@ namespace {
 
 /// Bounds the echoes that a desktop can cause.
 constexpr Duration kMinUpdateInterval = 5ms;
+/// The feedback of a more distant client cannot keep the replication window open, so checkpoints must do so alone.
+constexpr Duration kMaxReplicatingRoundTrip = 45ms;
+/// That of a nearer one does so with a margin.
+constexpr Duration kMaxSteadyRoundTrip = 35ms;
 
 LossReason get_loss_reason(CloseReason reason, Role closing_role, bool is_move_expected) {
   switch (reason) {
@@ -85,16 +89,29 @@ void DesktopControl::update_account(Timestamp now) {
   account_.update_account(name.empty() && client != nullptr ? client->stream.get_account() : name, now);
 }
 
+Duration DesktopControl::choose_checkpoint_interval(ClientConnection& connection, Timestamp now) const {
+  if (!flow_) return kCheckpointInterval;
+  const Duration round_trip = connection.get_echoes().get_round_trip().to_duration();
+  if (round_trip > kMaxReplicatingRoundTrip) {
+    const SessionPeer* const desktop = peers_.get_desktop();
+    const bool is_acknowledgment_prompt =
+        !has_batch_delay_ && desktop != nullptr && desktop->stream.get_desktop_channel()->is_short_and_lossless();
+    return is_acknowledgment_prompt ? kCheckpointInterval : kCheckpointInterval / 2;
+  }
+  const bool is_steady = round_trip <= kMaxSteadyRoundTrip && heartbeat_ &&
+                         heartbeat_->max_echo_delay.to_duration() == kSteadyCheckpointInterval &&
+                         connection.get_replication_window().get_unreplicated_age(now) < kCheckpointInterval &&
+                         connection.get_gateway_record().transport.discarded == checkpoint_discards_;
+  return is_steady ? kSteadyCheckpointInterval : kCheckpointInterval;
+}
+
 void DesktopControl::poll_update(Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
   health_.poll_sample(peers_, now);
   moves_.expire_reservation(now);
   if (!flow_ && !moves_.has_reservation()) account_.release_slot();
   if (connection != nullptr && connection->has_changed_since_checkpoint() && connection->is_attached()) {
-    // When the client's feedback is too slow to keep the replication window open, checkpoints must do so alone.
-    const bool is_feedback_slow =
-        flow_ && connection->get_echoes().get_round_trip().to_duration() > kCheckpointInterval * 3 / 5;
-    request_update(last_update_time_ + (is_feedback_slow ? kCheckpointInterval / 2 : kCheckpointInterval));
+    request_update(last_update_time_ + choose_checkpoint_interval(*connection, now));
   }
   if (now >= update_time_ || (flow_ && flow_->has_urgent_update())) send_update(now);
 }
@@ -153,6 +170,7 @@ void DesktopControl::send_update(Timestamp now) {
   if (connection != nullptr && connection->is_attached()) {
     update.client = connection->create_checkpoint(now);
     update.client_lateness = connection->get_client_status().lateness;
+    checkpoint_discards_ = update.client->checkpoint.transport.discarded;
     update.client->instance_id = peers_.get_client()->stream.get_instance_id();
     update.client->instance_age = now - peers_.get_client()->stream.get_instance_start_time();
   }
@@ -161,6 +179,7 @@ void DesktopControl::send_update(Timestamp now) {
   if (flow_) {
     flow_->send_desktop_notices();
     update.flow_control = flow_->take_flow_control(now);
+    has_batch_delay_ = update.flow_control.batch_delays.frame.milliseconds > 0;
     update.frame_rate_target = flow_->get_frame_rate_target();
     if (update.flow_control.stall_budget.count > 0) update_time_ = now + kCheckpointInterval;
   }

@@ -53,6 +53,7 @@ class DesktopControl final : public SessionPeers::Observer {
   void handle_desktop_detached() override;
   void handle_client_detaching(CloseReason reason, Role closing_role, Timestamp now) override;
   [[nodiscard]] Availability get_availability(Timestamp now) const;
+  [[nodiscard]] Duration choose_checkpoint_interval(ClientConnection& connection, Timestamp now) const;
   void send_update(Timestamp now);
 
   ShardContext& context_;
@@ -64,7 +65,9 @@ class DesktopControl final : public SessionPeers::Observer {
   Timestamp last_update_time_;
   std::optional<DesktopHeartbeat> heartbeat_;
   Epoch answered_epoch_ = 0;
+  bool has_batch_delay_ = false;  // In the last update. The desktop then delays its acknowledgments too.
   Timestamp heartbeat_arrival_time_;
+  EnumArray<DiscardCause, Traffic> checkpoint_discards_;  // In the last update.
   HealthSampler health_;
   MovePlanner moves_;
 };
