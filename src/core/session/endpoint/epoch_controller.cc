@@ -341,6 +341,10 @@ bool EpochController::prepare_move(DesktopSideConnection& destination, MoveCause
   Reservation& reservation = destination.get_reservation();
   if (reservation.get_state() == Reservation::State::none) {
     if (cause != MoveCause::drain && !is_better_than_primary(destination, now)) return false;
+    // A gateway that answers again after a cut does not know of its own gray failure.
+    if (cause == MoveCause::gateway_degraded &&
+        destination.get_echoes().summarize_stalls(kHealthWindow, now).total >= kMinOutageDuration)
+      return false;
     MoveRequest request = pending_move_ ? pending_move_->request : MoveRequest{};
     request.cause = cause;
     reservation.record_request(cause, now);
