@@ -28,6 +28,29 @@ There is no congestion control beyond a window of 48 datagrams. The encoder's ta
 The gateway's health monitor counted TCP's retransmissions and the stalls that they cause. Datagrams repair a loss too quickly for a
 stall, so their exact loss counts now go into the same estimate. A gateway with 10% loss is still left within 3 s.
 
+## Delay must add no packets
+
+The first version probed after twice the minimum round trip and 25 ms, and copied everything to the stream after 150 ms without an
+answer. One gap in the nonces also moved large frames to datagrams. On 24 virtual machines with 20% stolen time and no loss, a gateway
+then sent 163 packets for each session-second, against 168 with TCP alone, so the saving was gone. I had designed for loss, and tested
+no delay.
+
+| Now | Why |
+| --- | --- |
+| The timeout includes the peak lateness of recent acknowledgments, and probes back off exponentially. | With 40 stalls of 20 to 150 ms, or up to 1 s of one-way delay, the desktop sends under 3% more packets than messages. |
+| The path fails only if a probe on the stream is answered and the datagrams are not. | No timeout can tell a late peer from a blocked path. A late peer now gets no copies. |
+| A datagram counts as lost only if it is still missing 10 ms later. | Reordering would start the health monitor's probes. |
+| Large frames leave the stream only once it has stalled. | A host that drops packets for overload must not get more of them. |
+
+## Checkpoints
+
+A checkpoint left when a frame arrived, so it did not count that frame. With a client over 45 ms away, whose reports are too slow for
+promise 4, that took one for every second frame. It now follows the burst, and every fourth frame suffices.
+
+A client within 35 ms replicates the counts by itself. So a light session with steady frames asks for an echo within 160 ms in place
+of 75, which halves its updates to 7 a second. The cost: it notices a dead gateway 83 ms later, and 100 sessions resume from a cut in
+780 ms in place of 700. Distant clients, and gateways with at most 32 sessions, keep the old interval.
+
 ## Packets
 
 `benchmarks/packet_count.py`, with 100 sessions on two gateways and no offloads. Each cell is packets for each session-second, before
@@ -53,11 +76,13 @@ Simulated: 30 sessions on 3 gateways that all lose packets from second 4 of 14. 
 
 | Trace | Loss | Smooth seconds, % | Longest freeze, ms | p99 delay, ms | Broken clauses |
 | --- | --- | --- | --- | --- | --- |
-| `call_center.csv` | 1% | 99.4, 100 | 200, 125 | 8.7, 7.8 | 0, 0 |
-| | 10% | 16.4, 99.7 | 2,836, 171 | infinite, 33 | 1, 0 |
-| | 30% | 9.1, 99.7 | 9,996, 209 | infinite, 67 | 3, 0 |
-| `designer.csv` | 1% | 99.4, 99.4 | 223, 223 | 12.0, 9.5 | 0, 0 |
-| | 10% | 9.1, 94.2 | 7,037, 701 | infinite, infinite | 1, 0 |
-| | 30% | 9.1, 94.2 | 10,000, 426 | infinite, 170 | 3, 0 |
+| `call_center.csv` | 1% | 99.4, 100 | 200, 67 | 8.7, 8.7 | 0, 0 |
+| | 10% | 16.4, 100 | 2,836, 137 | infinite, 50 | 1, 0 |
+| | 30% | 9.1, 92.7 | 9,996, 241 | infinite, 112 | 3, 0 |
+| `designer.csv` | 1% | 99.4, 99.4 | 223, 223 | 12.0, 17.8 | 0, 0 |
+| | 10% | 9.1, 93.0 | 7,037, 950 | infinite, infinite | 1, 0 |
+| | 30% | 9.1, 76.4 | 10,000, 1,048 | infinite, infinite | 3, 0 |
+
+The first version, which reacted sooner, had 99.7 and 94.2% at 30% loss.
 
 A heavy session still freezes once, at the start of the loss. It has sent few datagrams until then, so it learns of the loss late.

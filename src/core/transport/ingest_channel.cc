@@ -1,7 +1,6 @@
 #include "core/transport/ingest_channel.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "core/base/prefetch.h"
 
@@ -18,13 +17,18 @@ constexpr Duration kMaxLightIngestDebt = 500ms;
 /// The rest of the peer's replay window is for probes and acknowledgments.
 constexpr std::size_t kIngestWindowSize = 48;
 /// Covers the peer's tick and scheduling delay, so that a healthy path carries no probes.
-constexpr Duration kIngestTimeoutMargin = 25ms;
-constexpr Duration kLossyIngestTimeoutMargin = 5ms;
-/// With the first timeout, the stream takes over well before the silence would move the session.
-constexpr Duration kIngestFailureTimeout = 150ms;
+constexpr Duration kIngestTimeoutMargin = 50ms;
+constexpr Duration kLossyIngestTimeoutMargin = 10ms;
+/// A host that was late once is often late again.
+constexpr Duration kIngestLatenessDecayTime = 4s;
+/// A stream message that is this much older than a datagram's acknowledgment waits for a retransmission timeout.
+constexpr Duration kIngestStreamStallTimeout = 30ms;
 /// The first probes of a path, whose round trip is unknown, and which a firewall may block.
 constexpr Duration kFirstIngestProbeInterval = 200ms;
 constexpr Duration kMaxIngestProbeInterval = 10s;
+/// The stream is probed together with this one of the probes that have had no answer.
+constexpr int kStreamProbeIndex = 2;
+constexpr int kLossyStreamProbeIndex = 6;
 /// Each third probe has kBaseDatagramSize, for a path with a smaller MTU.
 constexpr int kIngestProbesPerBaseSize = 3;
 /// A fragment that is lost this often while other datagrams arrive probably exceeds the MTU.
@@ -33,6 +37,12 @@ constexpr Duration kIngestLossLifetime = 2s;
 constexpr Duration kIngestOverflowLifetime = 1s;
 /// A firewall must not forget the stream, which the next keyframe needs.
 constexpr Duration kMaxIngestStreamSilence = 30s;
+
+/// `nonce` is below `end_nonce`. The last two parameters are the state of the peer's DatagramOpener.
+bool is_opened(std::int64_t nonce, std::int64_t end_nonce, std::uint64_t opened_bits) {
+  const std::int64_t age = end_nonce - 1 - nonce;
+  return age < DatagramOpener::kReplayWindowSize && ((opened_bits >> age) & 1U) != 0;
+}
 
 }  // namespace
 
@@ -54,7 +64,7 @@ void IngestChannel::close_datagram_path() {
   move_to_stream();
   is_path_closed_ = true;
   datagram_size_ = 0;
-  probe_start_time_ = probe_time_ = kNever;
+  probe_start_time_ = probe_time_ = failure_time_ = kNever;
 }
 
 bool IngestChannel::may_use_datagrams() const {
@@ -72,7 +82,7 @@ bool IngestChannel::prefers_datagrams(std::size_t size) const {
 
 Duration IngestChannel::get_probe_timeout() const {
   if (round_trip_ == Duration::max()) return kFirstIngestProbeInterval;
-  return (2 * round_trip_) + (is_lossy() ? kLossyIngestTimeoutMargin : kIngestTimeoutMargin);
+  return round_trip_ + (lateness_ * 3 / 2) + (is_lossy() ? kLossyIngestTimeoutMargin : kIngestTimeoutMargin);
 }
 
 void IngestChannel::send_message(ByteView message, ByteView payload, Duration max_acknowledgment_delay) {
@@ -87,20 +97,21 @@ void IngestChannel::send_message(ByteView message, ByteView payload, Duration ma
     outgoing_.release_messages(outgoing_.get_next_sequence());
   }
   const std::size_t size = message.size() + payload.size();
-  const bool uses_datagrams = may_use_datagrams() && (is_lossy() || prefers_datagrams(size));
+  const bool uses_datagrams = is_bypassing_stream() || (may_use_datagrams() && prefers_datagrams(size));
   if (light_limit_.get_ready_time() < now_ + kMaxLightIngestDebt)
     light_limit_.charge_bytes({static_cast<std::int64_t>(size)}, now_);
-  const std::int64_t sequence = outgoing_.add_message(message, payload, !uses_datagrams);
+  const std::int64_t sequence = outgoing_.add_message(message, payload, !uses_datagrams, now_);
   if (!uses_datagrams) {
-    send_record(sequence, message, payload);
+    send_record(IngestRecordType::message, sequence, message, payload);
     return;
   }
   outgoing_.queue_fragments(sequence, get_fragment_size(), max_acknowledgment_delay);
   send_fragments();
 }
 
-void IngestChannel::send_record(std::int64_t sequence, ByteView message, ByteView payload) {
-  const IngestRecordHeader header{.delivered_count = static_cast<std::uint32_t>(incoming_.get_delivered_count()),
+void IngestChannel::send_record(IngestRecordType type, std::int64_t sequence, ByteView message, ByteView payload) {
+  const IngestRecordHeader header{.type = type,
+                                  .delivered_count = static_cast<std::uint32_t>(incoming_.get_delivered_count()),
                                   .sequence = static_cast<std::uint32_t>(sequence)};
   record_prefix_.resize(sizeof(header));
   std::memcpy(record_prefix_.data(), &header, sizeof(header));
@@ -115,7 +126,11 @@ void IngestChannel::send_fragments() {
   while (sent_datagrams_.size() < kIngestWindowSize) {
     const std::optional<IngestSendBuffer::QueuedFragment> queued = outgoing_.take_fragment();
     if (!queued) break;
-    const Duration delay = sent_datagrams_.size() < kIngestWindowSize / 2 ? queued->max_acknowledgment_delay : 0ns;
+    // One acknowledgment for each half of the window keeps it open.
+    const bool fills_half = sent_datagrams_.size() >= kIngestWindowSize / 2 - 1 &&
+                            sealer_.get_next_nonce() >= urgent_nonce_ + std::int64_t{kIngestWindowSize / 2};
+    const Duration delay = fills_half ? 0ns : queued->max_acknowledgment_delay;
+    if (delay == 0ns) urgent_nonce_ = sealer_.get_next_nonce();
     sent_datagrams_.push_back({sealer_.get_next_nonce(), now_, now_ + delay, *queued});
     if (probe_start_time_ == kNever) probe_time_ = std::min(probe_time_, now_ + delay + get_probe_timeout());
     send_datagram(queued->fragment, outgoing_.get_bytes(queued->fragment), 0, delay);
@@ -159,13 +174,21 @@ void IngestChannel::send_datagram(const IngestFragment& fragment, ByteView bytes
 
 ByteView IngestChannel::handle_record(ByteView record) {
   IngestFragment fragment{.sequence = incoming_.get_delivered_count(), .count = 1};
-  if (!record.empty() && record.front() == IngestRecordHeader::kMarker && record.size() > sizeof(IngestRecordHeader)) {
-    const auto header = load_header<IngestRecordHeader>(record);
+  const auto header =
+      record.size() >= sizeof(IngestRecordHeader) ? load_header<IngestRecordHeader>(record) : IngestRecordHeader{};
+  if (header.type >= IngestRecordType::probe && header.type <= IngestRecordType::message) {
     record = record.subspan(sizeof(header));
     fragment.sequence = expand_counter(header.sequence, fragment.sequence);
     handle_delivered_count(expand_counter(header.delivered_count, acknowledged_count_));
     update_probe_time();
     send_fragments();
+    if (header.type == IngestRecordType::probe && !is_path_closed_) send_record(IngestRecordType::answer, 0, {}, {});
+    // The peer may have read its stream before its datagrams.
+    if (header.type == IngestRecordType::answer && std::exchange(is_stream_probed_, false) && has_datagram_path() &&
+        probe_start_time_ != kNever) {
+      failure_time_ = now_ + get_probe_timeout();
+    }
+    if (header.type != IngestRecordType::message) return {};
   }
   has_failed_ = has_failed_ || record.empty();
   return !has_failed_ && incoming_.add_fragment(fragment, record) ? record : ByteView{};
@@ -182,7 +205,10 @@ std::optional<ByteView> IngestChannel::handle_datagram(MutableByteView datagram,
   if (header.max_acknowledgment_delay_ms != IngestDatagramHeader::kNoAcknowledgment) {
     acknowledgment_time_ = std::min(acknowledgment_time_, now_ + (header.max_acknowledgment_delay_ms.value() * 1ms));
   }
-  record_arrival(previous_end_nonce, opened->is_newest);
+  if (opener_.get_end_nonce() > previous_end_nonce + 1) acknowledgment_time_ = now_;
+  if (incoming_losses_.record_window(opener_.get_end_nonce(), opener_.get_opened_bits(), now_ < overflow_end_time_,
+                                     now_))
+    record_loss();
 
   ByteView message;
   if (header.fragment_count > 0) {
@@ -191,8 +217,6 @@ std::optional<ByteView> IngestChannel::handle_datagram(MutableByteView datagram,
                                   header.fragment_count, header.fragment_index};
     has_failed_ = has_failed_ || bytes.empty();
     if (!has_failed_ && incoming_.add_fragment(fragment, bytes)) message = bytes;
-    // The report of a gap may itself have been lost.
-    if (is_lossy() && fragment.sequence > incoming_.get_delivered_count()) acknowledgment_time_ = now_;
   }
   handle_acknowledgment(header);
   // The peer's probe has arrived, so one in the other direction may too.
@@ -204,14 +228,22 @@ std::optional<ByteView> IngestChannel::handle_datagram(MutableByteView datagram,
   return message;
 }
 
-void IngestChannel::record_arrival(std::int64_t previous_end_nonce, bool is_newest) {
-  // The datagrams before the first arrival may have exceeded the MTU.
-  const std::int64_t sent_count = previous_end_nonce == 0 ? 1 : opener_.get_end_nonce() - previous_end_nonce;
-  const bool has_gap = is_newest && sent_count > 1;
-  if (has_gap) acknowledgment_time_ = now_;
-  if (now_ < overflow_end_time_) return;
-  incoming_counts_ += {static_cast<std::uint32_t>(sent_count), 1};
-  if (has_gap) loss_end_time_ = now_ + kIngestLossLifetime;
+void IngestChannel::record_loss() {
+  has_stream_stalled_ = has_stream_stalled_ && is_lossy();
+  loss_end_time_ = now_ + kIngestLossLifetime;
+}
+
+void IngestChannel::record_lateness(std::int64_t end_nonce, std::uint64_t opened_bits) {
+  // After a lost acknowledgment, the older datagrams have waited for a probe and not for the peer.
+  const bool may_follow_loss = is_lossy() || acknowledgment_time_ <= now_ || !has_datagram_path();
+  Timestamp due_time = kNever;
+  for (const SentDatagram& sent : sent_datagrams_) {
+    if (sent.nonce < end_nonce && is_opened(sent.nonce, end_nonce, may_follow_loss ? opened_bits & 1U : opened_bits))
+      due_time = std::min(due_time, sent.probe_size > 0 ? sent.send_time : sent.due_time);
+  }
+  if (due_time == kNever) return;
+  const double age = to_seconds(now_ - std::exchange(lateness_time_, now_)) / to_seconds(kIngestLatenessDecayTime);
+  lateness_ = std::max(now_ - due_time, from_seconds(to_seconds(lateness_) / (1 + std::max(age, 0.0))));
 }
 
 void IngestChannel::handle_delivered_count(std::int64_t delivered_count) {
@@ -227,25 +259,26 @@ void IngestChannel::handle_delivered_count(std::int64_t delivered_count) {
 void IngestChannel::handle_acknowledgment(const IngestDatagramHeader& header) {
   const std::int64_t end_nonce = expand_counter(header.end_nonce, sealer_.get_next_nonce());
   has_failed_ = has_failed_ || end_nonce > sealer_.get_next_nonce();
+  const bool has_overflowed = (header.flags & IngestDatagramHeader::kOverflowFlag) != 0;
+  if (has_failed_) return;
+  if (outgoing_losses_.record_window(end_nonce, header.opened_bits, has_overflowed, now_)) record_loss();
+  record_lateness(end_nonce, header.opened_bits);
   handle_delivered_count(expand_counter(header.delivered_count, acknowledged_count_));
   if (has_failed_) return;
-  if (end_nonce > settled_nonce_) {
-    const std::int64_t count = std::min(end_nonce - settled_nonce_, DatagramOpener::kReplayWindowSize);
-    const int opened_count = std::popcount(header.opened_bits.value() << (DatagramOpener::kReplayWindowSize - count));
-    const bool is_first = std::exchange(settled_nonce_, end_nonce) == 0;
-    const bool has_overflowed = (header.flags & IngestDatagramHeader::kOverflowFlag) != 0;
-    if (!is_first && !has_overflowed) {
-      outgoing_counts_ += {static_cast<std::uint32_t>(count), static_cast<std::uint32_t>(opened_count)};
-      if (opened_count < count) loss_end_time_ = now_ + kIngestLossLifetime;
-    }
+  if (end_nonce > std::exchange(settled_nonce_, std::max(settled_nonce_, end_nonce))) {
+    const std::size_t queued_count = outgoing_.get_queued_count();
     if (settle_datagrams(end_nonce, header.opened_bits)) fail_path();
     // The peer cannot keep up, and only TCP holds a sender back.
-    if (has_overflowed && opened_count < count) {
+    if (has_overflowed && outgoing_.get_queued_count() > queued_count) {
       peer_overflow_end_time_ = now_ + kIngestOverflowLifetime;
       move_to_stream();
     }
   }
   update_probe_time();
+  if (is_lossy() && has_datagram_path() &&
+      outgoing_.get_stream_wait_time() < now_ - round_trip_ - lateness_ - kIngestStreamStallTimeout) {
+    has_stream_stalled_ = true;
+  }
   if (is_bypassing_stream()) outgoing_.queue_stream_messages(get_fragment_size());
   if (outgoing_.get_queued_count() > 0) send_fragments();
 }
@@ -255,8 +288,7 @@ bool IngestChannel::settle_datagrams(std::int64_t end_nonce, std::uint64_t opene
   bool has_path_failed = false;
   // The newest comes first, so that the retransmissions leave in their original order.
   for (auto sent = std::make_reverse_iterator(end); sent != sent_datagrams_.rend(); ++sent) {
-    const std::int64_t age = end_nonce - 1 - sent->nonce;
-    if (age < DatagramOpener::kReplayWindowSize && ((opened_bits >> age) & 1U) != 0) {
+    if (is_opened(sent->nonce, end_nonce, opened_bits)) {
       round_trip_ = std::min(round_trip_, now_ - sent->send_time);
       if (sent->probe_size > kIngestOverhead) datagram_size_ = std::max(datagram_size_, sent->probe_size);
     } else if (sent->probe_size == 0) {
@@ -271,13 +303,14 @@ bool IngestChannel::settle_datagrams(std::int64_t end_nonce, std::uint64_t opene
 
 void IngestChannel::move_to_stream() {
   sent_datagrams_.clear();
-  outgoing_.move_to_stream(std::bind_front(&IngestChannel::send_record, this));
+  outgoing_.move_to_stream(std::bind_front(&IngestChannel::send_record, this, IngestRecordType::message));
   update_probe_time();
 }
 
 void IngestChannel::fail_path() {
   move_to_stream();
   datagram_size_ = 0;
+  failure_time_ = kNever;
   start_probing();
 }
 
@@ -285,16 +318,24 @@ void IngestChannel::update_probe_time() {
   Timestamp due_time = kNever;
   for (const SentDatagram& sent : sent_datagrams_) due_time = std::min(due_time, sent.due_time);
   if (due_time == kNever && has_datagram_path()) probe_start_time_ = kNever;
-  if (probe_start_time_ == kNever) probe_time_ = due_time == kNever ? kNever : due_time + get_probe_timeout();
+  if (probe_start_time_ != kNever) return;
+  probe_time_ = due_time == kNever ? kNever : due_time + get_probe_timeout();
+  failure_time_ = kNever;
 }
 
 void IngestChannel::handle_timeout() {
+  if (now_ >= failure_time_) fail_path();
   if (now_ >= probe_time_) {
     if (probe_start_time_ == kNever) start_probing();
-    if (has_datagram_path() && now_ >= probe_start_time_ + kIngestFailureTimeout + round_trip_) fail_path();
     send_probe();
+    // Only an answer on the stream distinguishes a failed path from a late peer, to which copies would only add load.
+    if (has_datagram_path() && probe_count_ >= (is_lossy() ? kLossyStreamProbeIndex : kStreamProbeIndex) &&
+        failure_time_ == kNever && !std::exchange(is_stream_probed_, true)) {
+      send_record(IngestRecordType::probe, 0, {}, {});
+    }
+    const Duration elapsed_time = now_ - probe_start_time_;
     probe_time_ =
-        now_ + std::min(std::max(get_probe_timeout(), (now_ - probe_start_time_) / 2), kMaxIngestProbeInterval);
+        now_ + std::min(get_probe_timeout() + (is_lossy() ? elapsed_time / 4 : elapsed_time), kMaxIngestProbeInterval);
   }
   if (now_ >= acknowledgment_time_) send_datagram({}, {}, 0, std::nullopt);
 }

@@ -7,12 +7,16 @@
 
 namespace vuora {
 
-/// Precedes the message in a stream record, once the sender has received a datagram.
-struct IngestRecordHeader {
-  /// No message starts with this byte, because no MessageVariant has an alternative with that index.
-  static constexpr std::uint8_t kMarker = 0x7f;
+/// No message starts with one of these bytes, because no MessageVariant has so many alternatives.
+enum class IngestRecordType : std::uint8_t {
+  probe = 0x7d,    // Asks for an `answer` at once.
+  answer = 0x7e,   // Like a probe, it has no message.
+  message = 0x7f,  // The message follows the header.
+};
 
-  std::uint8_t marker = kMarker;
+/// Starts each stream record, once the sender has received a datagram.
+struct IngestRecordHeader {
+  IngestRecordType type;
   boost::endian::big_uint32_t delivered_count;  // Of the peer's messages.
   boost::endian::big_uint32_t sequence;         // Messages sent before this one.
 };

@@ -4,8 +4,9 @@
 
 namespace vuora {
 
-std::int64_t IngestSendBuffer::add_message(ByteView message, ByteView payload, bool is_on_stream) {
-  Message& copy = messages_.emplace_back(Message{.payload_offset = message.size(), .is_on_stream = is_on_stream});
+std::int64_t IngestSendBuffer::add_message(ByteView message, ByteView payload, bool is_on_stream, Timestamp now) {
+  Message& copy =
+      messages_.emplace_back(Message{.payload_offset = message.size(), .send_time = now, .is_on_stream = is_on_stream});
   copy.bytes.reserve(message.size() + payload.size());
   for (const ByteView part : {message, payload}) copy.bytes.insert(copy.bytes.end(), part.begin(), part.end());
   size_ += copy.bytes.size() + kIngestBufferOverhead;

@@ -22,7 +22,7 @@ class IngestSendBuffer {
   /// Numbers a message that only the stream will carry, and keeps no copy. The buffer must be empty.
   std::int64_t skip_message() { return first_sequence_++; }
   /// Returns the sequence number of the copy.
-  std::int64_t add_message(ByteView message, ByteView payload, bool is_on_stream);
+  std::int64_t add_message(ByteView message, ByteView payload, bool is_on_stream, Timestamp now);
   /// Queues the message in equal fragments of at most `max_size` bytes.
   void queue_fragments(std::int64_t sequence, std::size_t max_size, Duration max_acknowledgment_delay);
   /// Does so for each message that only the stream carries.
@@ -39,6 +39,10 @@ class IngestSendBuffer {
 
   [[nodiscard]] std::int64_t get_first_sequence() const { return first_sequence_; }
   [[nodiscard]] std::int64_t get_next_sequence() const { return first_sequence_ + std::ssize(messages_); }
+  /// Returns when the oldest message was sent, if only the stream carries it, and otherwise kNever.
+  [[nodiscard]] Timestamp get_stream_wait_time() const {
+    return messages_.empty() || messages_.front().is_in_datagrams ? kNever : messages_.front().send_time;
+  }
   [[nodiscard]] std::size_t get_size() const { return size_; }
   [[nodiscard]] std::size_t get_queued_count() const { return queue_.size(); }
 
@@ -46,6 +50,7 @@ class IngestSendBuffer {
   struct Message {
     ByteVector bytes;
     std::size_t payload_offset = 0;
+    Timestamp send_time;
     bool is_on_stream = false;
     bool is_in_datagrams = false;
   };

@@ -20,7 +20,7 @@ class IngestTestEnd final : public IngestChannel::Output {
   void write_record(ByteView message, ByteView payload) override {
     ByteVector record(message.begin(), message.end());
     record.insert(record.end(), payload.begin(), payload.end());
-    records.emplace(now_ + kIngestTestDelay, std::move(record));
+    records.emplace(now_ + stream_delay, std::move(record));
     ++record_count;
   }
 
@@ -53,6 +53,7 @@ class IngestTestEnd final : public IngestChannel::Output {
   std::function<std::vector<Duration>(std::size_t size)> draw_delays = [](std::size_t) {
     return std::vector{kIngestTestDelay};
   };
+  Duration stream_delay = kIngestTestDelay;
   bool is_stream_stalled = false;
   Timestamp overflow_time = Timestamp::min();
   std::multimap<Timestamp, ByteVector> records;
@@ -155,6 +156,7 @@ TEST_F(IngestChannelTest, RepairsLossInOneRoundTripAfterNextMessage) {
   run_for(3 * kIngestTestDelay);
 
   expect_delivery();
+  stream_frames(12, 500);
   EXPECT_EQ(gateway_.channel.get_incoming_counts().count_losses(), 1);
   EXPECT_EQ(desktop_.channel.get_outgoing_counts().count_losses(), 1);
 }
@@ -164,10 +166,71 @@ TEST_F(IngestChannelTest, RepairsLostLastMessageWithinFrameDeadline) {
   desktop_.draw_delays = drop_datagram;
   desktop_.send_message(500);
   desktop_.draw_delays = pass_datagram;
-  run_for(kTestAcknowledgmentDelay + 30ms);
+  run_for(kTestAcknowledgmentDelay + 55ms);
 
   expect_delivery();
   EXPECT_EQ(desktop_.record_count, 0);
+}
+
+TEST_F(IngestChannelTest, SendsAboutOnePacketForEachMessageWhateverTheDelay) {
+  open_channel();
+  for (const Duration delay : {50ms, 250ms, 1000ms}) {
+    for (IngestTestEnd* end : {&desktop_, &gateway_}) {
+      end->stream_delay = delay;
+      end->draw_delays = [delay](std::size_t /*size*/) { return std::vector{delay}; };
+      end->record_count = end->datagram_count = 0;
+    }
+    stream_frames(600, 500);
+
+    EXPECT_LE(desktop_.record_count + desktop_.datagram_count, 600 + 15) << delay.count();
+    EXPECT_LE(gateway_.record_count + gateway_.datagram_count, 150 + 30) << delay.count();
+  }
+  run_for(3s);
+  expect_delivery();
+}
+
+TEST_F(IngestChannelTest, RepeatedStallsCauseFewProbesAndNoCopies) {
+  open_channel();
+  std::mt19937 random(1);
+  Timestamp stall_end_time;
+  for (IngestTestEnd* end : {&desktop_, &gateway_}) {
+    end->draw_delays = [&](std::size_t /*size*/) {
+      return std::vector{std::max(stall_end_time - now_, kIngestTestDelay)};
+    };
+  }
+  for (int stall_index = 0; stall_index < 40; ++stall_index) {
+    stall_end_time = now_ + 20ms + (random() % 130 * 1ms);
+    stream_frames(20, 500);
+  }
+
+  EXPECT_LE(desktop_.record_count + desktop_.datagram_count, 800 + 15);
+  EXPECT_LE(gateway_.record_count + gateway_.datagram_count, 200 + 15);
+}
+
+TEST_F(IngestChannelTest, ReorderingIsNoLoss) {
+  open_channel();
+  int count = 0;
+  desktop_.draw_delays = [&](std::size_t /*size*/) { return std::vector<Duration>{++count % 7 == 0 ? 2ms : 0ms}; };
+  stream_frames(100, 2'000);
+
+  EXPECT_GT(gateway_.channel.get_incoming_counts().sent_count, 190U);
+  EXPECT_EQ(gateway_.channel.get_incoming_counts().count_losses(), 0);
+  EXPECT_EQ(desktop_.channel.get_outgoing_counts().count_losses(), 0);
+}
+
+TEST_F(IngestChannelTest, KeepsLargeMessagesOnWorkingStreamDespiteLostDatagrams) {
+  open_channel();
+  int count = 0;
+  desktop_.draw_delays = [&](std::size_t size) {
+    return ++count % 10 == 0 ? drop_datagram(size) : pass_datagram(size);
+  };
+  for (int index = 0; index < 50; ++index) {
+    desktop_.send_message(100);
+    stream_frames(4, 30'000);
+  }
+
+  EXPECT_GT(desktop_.channel.get_outgoing_counts().count_losses(), 0);
+  EXPECT_EQ(desktop_.record_count, 200);
 }
 
 TEST_F(IngestChannelTest, LeavesStreamUnchangedIfUdpIsBlockedAndProbesRarely) {
@@ -200,7 +263,7 @@ TEST_F(IngestChannelTest, FallsBackToStreamAndReturnsIfEitherDirectionFails) {
 TEST_F(IngestChannelTest, UsesSmallerDatagramsAfterMtuFalls) {
   open_channel();
   desktop_.draw_delays = [](std::size_t size) { return size > 1'280 ? drop_datagram(size) : pass_datagram(size); };
-  stream_frames(20, 1'390);
+  stream_frames(26, 1'390);
   desktop_.record_count = 0;
   stream_frames(20, 1'390);
   run_for(1ms);
@@ -218,7 +281,7 @@ TEST_F(IngestChannelTest, BypassesStalledStreamUnderLossUntilLossEnds) {
     return count++ % 10 == 0 ? drop_datagram(size) : pass_datagram(size);
   };
   desktop_.send_message(100);
-  stream_frames(10, 30'000);
+  stream_frames(24, 30'000);
   desktop_.record_count = 0;
   stream_frames(30, 30'000);
   run_for(120ms);
