@@ -34,7 +34,8 @@ void DesktopControl::handle_heartbeat(const DesktopHeartbeat& heartbeat, Timesta
   ClientConnection* const connection = peers_.get_connection();
   heartbeat_ = heartbeat;
   heartbeat_arrival_time_ = now;
-  health_.record_heartbeat(heartbeat, now);
+  health_.record_heartbeat(heartbeat,
+                           peers_.get_desktop()->stream.get_desktop_channel()->get_channel().has_datagram_path(), now);
   if (connection != nullptr) connection->handle_desktop_heartbeat(heartbeat, now);
   request_update(std::max(now + heartbeat.max_echo_delay.to_duration(), last_update_time_ + kMinUpdateInterval));
 }

@@ -67,7 +67,7 @@ HealthSampler::HealthSampler(GatewayCore& core, Timestamp now)
 
 HealthSampler::~HealthSampler() { core_.get_health().add_session_count(is_active_, -1); }
 
-void HealthSampler::record_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now) {
+void HealthSampler::record_heartbeat(const DesktopHeartbeat& heartbeat, bool has_datagram_path, Timestamp now) {
   const DesktopHeartbeat previous = std::exchange(heartbeat_, heartbeat).value_or(heartbeat);
   const Duration arrival_interval = now - std::exchange(heartbeat_arrival_time_, now);
   const Duration duration = heartbeat.stall_duration.to_duration();
@@ -78,7 +78,10 @@ void HealthSampler::record_heartbeat(const DesktopHeartbeat& heartbeat, Timestam
 
   const Duration send_interval = heartbeat.desktop_time - previous.desktop_time;
   if (send_interval <= 0ns) return;
-  if (arrival_interval - kRetransmissionDelay > send_interval) stream_test_end_time_ = now + kStreamTestDuration;
+  // A light or static session sends only datagrams, whose loss is counted, so its delay needs no test.
+  const bool uses_stream = !has_datagram_path || heartbeat.max_echo_delay.to_duration() < kSteadyCheckpointInterval;
+  if (uses_stream && arrival_interval - kRetransmissionDelay > send_interval)
+    stream_test_end_time_ = now + kStreamTestDuration;
   ++heartbeat_count_;
   heartbeat_span_ += std::min(send_interval, kHealthWindow);
 }

@@ -15,7 +15,7 @@ class HealthSampler {
   HealthSampler& operator=(const HealthSampler&) = delete;
   ~HealthSampler();
 
-  void record_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
+  void record_heartbeat(const DesktopHeartbeat& heartbeat, bool has_datagram_path, Timestamp now);
   [[nodiscard]] GatewayHealth describe_health(Timestamp now) const;
   /// Returns whether the desktop's stream is silent, or has recently stalled for long enough to lose frames.
   [[nodiscard]] bool has_stalled_stream(Timestamp now) const;

@@ -40,6 +40,14 @@ TEST(IngestTrafficTest, LightSessionLeavesStreamIdleAndGetsFewUpdates) {
   EXPECT_THAT(rates.update_rate, testing::AllOf(testing::Gt(6), testing::Lt(9)));
 }
 
+TEST(IngestTrafficTest, ShortStallsOfTheGatewayAddFewPackets) {
+  const IngestPacketRates rates = measure_ingest_packets(
+      "trace = 'traces/idle.csv'\n[[events]]\nat_s = 3\naction = 'pause_gateway'\ngateway = 0\nduration_s = 0.05\n"
+      "repeat_every_s = 0.3\nrepeat_count = 17");
+  EXPECT_LT(rates.record_rate, 0.5);
+  EXPECT_LT(rates.update_rate, 11);
+}
+
 TEST(IngestTrafficTest, DistantClientNeedsACheckpointForEachFourthFrame) {
   EXPECT_THAT(measure_ingest_packets("trace = 'traces/idle.csv'\nlink.delay_ms = 30").update_rate,
               testing::AllOf(testing::Gt(14), testing::Lt(18)));
