@@ -45,7 +45,8 @@ no delay.
 ## Checkpoints
 
 A checkpoint left when a frame arrived, so it did not count that frame. With a client over 45 ms away, whose reports are too slow for
-promise 4, that took one for every second frame. It now follows the burst, and every fourth frame suffices.
+promise 4, that took one for every second frame. On a gateway with over 32 sessions it now follows the burst, and every fourth
+frame suffices.
 
 A client within 35 ms replicates the counts by itself. So a light session with steady frames asks for an echo within 160 ms in place
 of 75, which halves its updates to 7 a second. The cost: it notices a dead gateway 83 ms later, and 100 sessions resume from a cut in

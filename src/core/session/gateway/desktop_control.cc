@@ -95,8 +95,8 @@ Duration DesktopControl::choose_checkpoint_interval(ClientConnection& connection
   const Duration round_trip = connection.get_echoes().get_round_trip().to_duration();
   if (round_trip > kMaxReplicatingRoundTrip) {
     const SessionPeer* const desktop = peers_.get_desktop();
-    const bool is_acknowledgment_prompt =
-        !has_batch_delay_ && desktop != nullptr && desktop->stream.get_desktop_channel()->is_short_and_lossless();
+    const bool is_acknowledgment_prompt = saves_updates() && !has_batch_delay_ && desktop != nullptr &&
+                                          desktop->stream.get_desktop_channel()->is_short_and_lossless();
     return is_acknowledgment_prompt ? kCheckpointInterval : kCheckpointInterval / 2;
   }
   const bool is_steady = round_trip <= kMaxSteadyRoundTrip && heartbeat_ &&

@@ -37,6 +37,9 @@ class DesktopControl final : public SessionPeers::Observer {
     if (peers_.get_desktop() != nullptr) update_time_ = std::min(update_time_, time);
   }
   [[nodiscard]] Timestamp get_update_time() const { return update_time_; }
+  /// Returns whether the gateway has so many sessions that their updates matter. Each update then follows the frame's
+  /// burst, and counts it, so that fewer suffice.
+  [[nodiscard]] bool saves_updates() const { return health_.is_on_busy_gateway(); }
 
   /// Returns null on a standby.
   [[nodiscard]] VideoFlow* get_flow() const { return flow_.get(); }

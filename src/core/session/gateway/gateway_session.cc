@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kPeriodicCheckInterval = 1s;
 
-/// An update that is due this soon follows the burst that has just left, which it then counts. That saves a wake-up.
+/// An update that is due this soon goes with the current frame, which saves a wake-up.
 constexpr Duration kTimerSlack = 20ms;
 
 /// Excludes a frame's body. It holds the largest LedgerHandover, whose decoded lists are ten times their encoding.
@@ -126,6 +126,7 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
   std::visit(Overloaded{[&](const FrameHeader& header) {
                           if (connection != nullptr) connection->get_path().prefetch_next_frame();
                           control_.handle_heartbeat(header.heartbeat, now);
+                          if (!control_.saves_updates()) coalesce_timers(now);
                           if (flow != nullptr) {
                             is_valid = flow->handle_frame(std::move(record), body, now);
                           } else if (const auto descriptor = Decoder(body).decode_value<FrameDescriptor>()) {
@@ -139,6 +140,7 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
                         [&](const CursorUpdate& update) {
                           is_valid = update.payload.size() <= kMaxMessagePayloadSize;
                           if (is_valid && flow != nullptr) flow->handle_cursor(update, now);
+                          if (!control_.saves_updates()) coalesce_timers(now);
                         },
                         [&](const LossNotice& notice) {
                           if (flow != nullptr) flow->handle_desktop_loss(notice, now);
@@ -205,6 +207,11 @@ void GatewaySession::handle_datagram(const DatagramArrival& arrival, Timestamp n
   if (!was_attached && connection->is_attached()) control_.request_update(now);
 }
 
+void GatewaySession::coalesce_timers(Timestamp now) {
+  if (get_flow() == nullptr) return;
+  if (control_.get_update_time() <= now + kTimerSlack) control_.request_update(now);
+}
+
 SessionSchedule GatewaySession::advance_session(Timestamp now) {
   if (now >= periodic_check_time_) run_periodic_checks(now);
   if (now >= peers_.get_maintenance_time()) peers_.maintain_peers(now);
@@ -238,8 +245,7 @@ void GatewaySession::run_periodic_checks(Timestamp now) {
 
 void GatewaySession::commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time) {
   peers_.get_connection()->commit_burst(accepted_count, has_send_error, return_time);
-  if (get_flow() != nullptr && control_.get_update_time() <= return_time + kTimerSlack)
-    control_.request_update(return_time);
+  if (control_.saves_updates()) coalesce_timers(return_time);
 }
 
 SessionStatus GatewaySession::get_status() const {

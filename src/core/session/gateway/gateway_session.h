@@ -49,6 +49,7 @@ class GatewaySession {
   template <typename Variant>
   [[nodiscard]] bool handle_common_message(SessionPeer& peer, const Variant& message, std::size_t size, Timestamp now);
 
+  void coalesce_timers(Timestamp now);
   void run_periodic_checks(Timestamp now);
 
   ShardContext& context_;
