@@ -26,6 +26,8 @@ constexpr Duration kIngestStreamStallTimeout = 30ms;
 /// The first probes of a path, whose round trip is unknown, and which a firewall may block.
 constexpr Duration kFirstIngestProbeInterval = 200ms;
 constexpr Duration kMaxIngestProbeInterval = 10s;
+/// After a cut, the channel must recover before the desktop replaces its connection.
+constexpr Duration kMaxOutageProbeBackoff = 100ms;
 /// The stream is probed together with this one of the probes that have had no answer.
 constexpr int kStreamProbeIndex = 2;
 constexpr int kLossyStreamProbeIndex = 6;
@@ -139,6 +141,7 @@ void IngestChannel::send_fragments() {
 
 void IngestChannel::send_probe() {
   ++probe_count_;
+  last_probe_time_ = now_;
   const std::size_t tested_size = probe_count_ % kIngestProbesPerBaseSize == 0 ? kBaseDatagramSize : max_datagram_size_;
   const std::size_t size = has_datagram_path() ? kIngestOverhead : tested_size;
   // Without a path, the list holds only probes.
@@ -221,7 +224,8 @@ std::optional<ByteView> IngestChannel::handle_datagram(MutableByteView datagram,
   handle_acknowledgment(header);
   // The peer's probe has arrived, so one in the other direction may too.
   const bool is_probe = header.fragment_count == 0 && header.max_acknowledgment_delay_ms == 0;
-  if (is_probe && !has_datagram_path() && !is_path_closed_) {
+  // Without the interval, two late ends would answer each other's probes for ever.
+  if (is_probe && !has_datagram_path() && !is_path_closed_ && last_probe_time_ <= now_ - kFirstIngestProbeInterval) {
     probe_start_time_ = std::min(probe_start_time_, now_);
     probe_time_ = now_;
   }
@@ -334,8 +338,8 @@ void IngestChannel::handle_timeout() {
       send_record(IngestRecordType::probe, 0, {}, {});
     }
     const Duration elapsed_time = now_ - probe_start_time_;
-    probe_time_ =
-        now_ + std::min(get_probe_timeout() + (is_lossy() ? elapsed_time / 4 : elapsed_time), kMaxIngestProbeInterval);
+    const Duration max_backoff = has_datagram_path() ? kMaxOutageProbeBackoff : kMaxIngestProbeInterval;
+    probe_time_ = now_ + get_probe_timeout() + std::min(is_lossy() ? elapsed_time / 4 : elapsed_time, max_backoff);
   }
   if (now_ >= acknowledgment_time_) send_datagram({}, {}, 0, std::nullopt);
 }

@@ -109,6 +109,7 @@ class IngestChannel {
   Timestamp record_time_;  // Of the last one sent on the stream.
   Timestamp acknowledgment_time_ = kNever;
   Timestamp probe_time_ = kNever;
+  Timestamp last_probe_time_ = Timestamp::min();
   Timestamp probe_start_time_ = kNever;  // Set until a probe is answered.
   Timestamp failure_time_ = kNever;      // Set once the stream has answered, and the datagrams have not.
   Timestamp loss_end_time_ = Timestamp::min();

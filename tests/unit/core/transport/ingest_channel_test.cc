@@ -207,6 +207,19 @@ TEST_F(IngestChannelTest, RepeatedStallsCauseFewProbesAndNoCopies) {
   EXPECT_LE(gateway_.record_count + gateway_.datagram_count, 200 + 15);
 }
 
+TEST_F(IngestChannelTest, EndsWithoutPathDoNotAnswerEachProbeWithAProbe) {
+  open_channel();
+  desktop_.draw_delays = gateway_.draw_delays = drop_datagram;
+  stream_frames(40, 500);
+  ASSERT_FALSE(desktop_.channel.has_datagram_path() || gateway_.channel.has_datagram_path());
+  desktop_.draw_delays = gateway_.draw_delays = [](std::size_t /*size*/) { return std::vector<Duration>{2s}; };
+  desktop_.datagram_count = 0;
+  run_for(10s);
+
+  EXPECT_TRUE(desktop_.channel.has_datagram_path() && gateway_.channel.has_datagram_path());
+  EXPECT_LT(desktop_.datagram_count, 30);
+}
+
 TEST_F(IngestChannelTest, ReorderingIsNoLoss) {
   open_channel();
   int count = 0;
