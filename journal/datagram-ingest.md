@@ -40,6 +40,7 @@ no delay.
 | The timeout includes the peak lateness of recent acknowledgments, and probes back off exponentially. | With 40 stalls of 20 to 150 ms, or up to 1 s of one-way delay, the desktop sends under 3% more packets than messages. |
 | The path fails only if a probe on the stream is answered and the datagrams are not. | No timeout can tell a late peer from a blocked path. A late peer now gets no copies. |
 | A datagram counts as lost only if it is still missing 10 ms later. | Reordering would start the health monitor's probes. |
+| An end without a path answers at most five probes a second with its own. | Two late ends answered each other for ever, which kept the socket of a gateway on one core full. |
 | Large frames leave the stream only once it has stalled. | A host that drops packets for overload must not get more of them. |
 
 ## Checkpoints
@@ -59,13 +60,15 @@ and after, and includes the standby.
 
 | Sent by the gateways | `idle.csv` | `call_center.csv` | `static.csv` |
 | --- | --- | --- | --- |
-| Frames to the client | 67, 67 | 86, 87 | 0 |
-| Padding | 6.6, 6.6 | 4.4, 7.6 | 0 |
-| Echoes, keepalives and records to the client | 6.9, 6.9 | 6.9, 6.9 | 7.2, 7.1 |
-| Updates to the desktop | 15.8, 15.9 | 15.9, 16.2 | 5.0, 5.9 |
-| TCP acknowledgments to the desktop | 33.8, 0.2 | 34.9, 5.3 | 6.0, 0 |
-| **All** | **130, 97** | **148, 123** | **18.2, 13.0** |
-| Received, all | 88, 90 | 107, 108 | 13.1, 13.1 |
+| Frames to the client | 67, 67 | 86, 86 | 0 |
+| Padding | 6.6, 6.5 | 4.4, 6.1 | 0 |
+| Echoes, keepalives and records to the client | 6.9, 6.9 | 6.9, 7.0 | 7.2, 7.0 |
+| Updates to the desktop | 15.8, 7.6 | 15.9, 8.1 | 5.0, 4.9 |
+| TCP acknowledgments to the desktop | 33.8, 0.2 | 34.9, 5.4 | 6.0, 0 |
+| **All** | **130, 88** | **148, 113** | **18.2, 12.0** |
+| Received, all | 88, 90 | 107, 107 | 13.1, 12.8 |
+
+With jumbo frames, TCP carries any light frame in one packet, so a gateway then receives a fifth to a third more than before.
 
 The size limit mattered more than I expected, because Linux acknowledges nearly every segment of a stream that is mostly idle. For
 `call_center.csv`, a limit of 4 datagrams left 14 acknowledgments. A limit of 12 within a budget of 2 Mbps and 100 ms left 19, because
