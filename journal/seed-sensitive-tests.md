@@ -74,3 +74,11 @@ A checkpoint is three bytes longer, and nothing else changes in a simulation. Se
 | 6210409, `gateway_rate` | 15 of 16 | 16 of 16 |
 | 2000092000138, `no_starvation` | No such clause; 8 of 16 at 413a192c | 8 of 16 |
 | 950000000000010, `fair_share` | It has no accounts; 5 of 24 with accounts and format 3 | 3 of 24 |
+
+## Fewer checkpoints
+
+Seed 950000000000010 then passed. Seed 2000097016913 breaks `no_starvation` again, as at 413a192c, and was not run with other seeds.
+
+| Fault seed | Fails at 779f3ced | Fails with fewer checkpoints |
+| --- | --- | --- |
+| 2000087003253, `flow_burst` | 0 of 8 | 0 of 8 |
