@@ -28,6 +28,12 @@ if(VUORA_SANITIZERS)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 endif()
 
+if(VUORA_LTO AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  # The objects also hold machine code, so that every target without the property VUORA_USES_LTO links quickly.
+  add_compile_options(-flto -ffat-lto-objects)
+  add_link_options($<IF:$<BOOL:$<TARGET_PROPERTY:VUORA_USES_LTO>>,-flto=auto,-fno-lto>)
+endif()
+
 find_program(CCACHE_PROGRAM ccache)
 if(CCACHE_PROGRAM)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1

@@ -41,6 +41,7 @@ vuora_add_library(gateway vuora_gateway_admin vuora_platform_websocket)
 file(GLOB command_sources CONFIGURE_DEPENDS cli/*_command*.cc)
 vuora_add_program(vuora "${PROJECT_DESCRIPTION}" ${command_sources})
 target_link_libraries(vuora PRIVATE vuora_gateway)
+set_target_properties(vuora PROPERTIES VUORA_USES_LTO ON)
 
 vuora_add_library(media/clip vuora_core_base)
 add_subdirectory(media)

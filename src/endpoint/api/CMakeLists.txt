@@ -4,6 +4,7 @@ include(GNUInstallDirs)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(vuora_endpoint_api SHARED ${sources})
+set_target_properties(vuora_endpoint_api PROPERTIES VUORA_USES_LTO ON)
 add_library(vuora::vuora ALIAS vuora_endpoint_api)
 target_include_directories(vuora_endpoint_api PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                             $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
