@@ -22,6 +22,7 @@ BUCKET_BYTES = 70_000
 GATEWAY_START_S = 1
 # Keeps each thread under one core at the designer trace's rate.
 SESSIONS_PER_SHARD = {"vuora": 50, "tls": 100, "srt": 10}
+SESSIONS_PER_SHARD_WITHOUT_OFFLOAD = 25
 
 
 class Network(NamedTuple):
@@ -71,18 +72,30 @@ def create_bottleneck(stack: contextlib.ExitStack, rate_mbps: float) -> Network:
     return Network(gateway, load, "10.0.0.1", "10.0.1.1", "access")
 
 
+def create_links_without_offload(stack: contextlib.ExitStack) -> Network:
+    """The kernel divides each segmented send into packets, as for a network card without offloads."""
+    gateway, load = (stack.enter_context(create_namespace(role)) for role in ("gateway", "load"))
+    for name, subnet in (("ingest", "10.0.0"), ("egress", "10.0.1")):
+        add_link(name, subnet, gateway, load)
+        for namespace in (gateway, load):
+            run_in_namespace(namespace, f"ip link set {name} gso_max_segs 1")
+    return Network(gateway, load, "10.0.0.1", "10.0.1.1")
+
+
 def create_loopback(stack: contextlib.ExitStack) -> Network:
     namespace = stack.enter_context(create_namespace("loopback"))
     return Network(namespace, namespace)
 
 
-def measure_gateway(scenario: dict[str, Any], protocol: str, *gateway_options: str) -> Figures:
+def measure_gateway(scenario: dict[str, Any], protocol: str, *gateway_options: str, offload: bool = True) -> Figures:
     """Run `scenario` once. Its `uplink_mbps`, if it has one, is the rate of the bottleneck."""
     uplink_mbps = scenario["cluster"].get("uplink_mbps")
-    shard_count = -(-sum(group["session_count"] for group in scenario["groups"]) // SESSIONS_PER_SHARD[protocol])
+    sessions_per_shard = SESSIONS_PER_SHARD[protocol] if offload else SESSIONS_PER_SHARD_WITHOUT_OFFLOAD
+    shard_count = -(-sum(group["session_count"] for group in scenario["groups"]) // sessions_per_shard)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        network = create_bottleneck(stack, uplink_mbps) if uplink_mbps else create_loopback(stack)
+        create_network = create_loopback if offload else create_links_without_offload
+        network = create_bottleneck(stack, uplink_mbps) if uplink_mbps else create_network(stack)
         subprocess.run([VUORA, "key", "generate", "cluster.key"], cwd=directory, check=True, capture_output=True)
         common_options = ["--key-file=cluster.key", f"--desktop-bind={network.desktop_ip}:7100"]
         common_options += [f"--client-bind={network.client_ip}:7200"]

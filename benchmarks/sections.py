@@ -58,6 +58,18 @@ def define_gateways(scenario: dict[str, Any], *variants: str) -> Cases:
     return {variant: partial(measure_gateway, scenario, *variant.split()) for variant in variants}
 
 
+def define_sizing_cases() -> Cases:
+    """Return the product and the TLS proxy, with light and with heavy sessions, on links without offloads."""
+    cases: Cases = {}
+    for trace, session_count in (("call_center", 1000), ("designer", 100), ("designer", 400)):
+        scenario = load_scenario("peers_cost", session_count=session_count)
+        group = scenario["groups"][0]
+        group["trace"] = str(Path(group["trace"]).with_stem(trace))
+        for protocol in ("vuora", "tls"):
+            cases[f"{protocol}, {session_count} {trace}"] = partial(measure_gateway, scenario, protocol, offload=False)
+    return cases
+
+
 def load_full_peer_scenario() -> dict[str, Any]:
     """Return peers_cost.toml with 1,000 sessions, whose frames have half the size so that they fit 10 Gbps."""
     scenario = load_scenario("peers_cost", session_count=1000)
@@ -106,6 +118,7 @@ TIMED_SECTIONS: dict[str, Cases] = {
     "peers_cost": define_gateways(load_scenario("peers_cost"), "vuora", "vuora --thread-count=1", "tls", "srt"),
     "peers_cost_500": define_gateways(load_scenario("peers_cost", session_count=500), "vuora", "tls"),
     "peers_cost_1000": define_gateways(load_full_peer_scenario(), "vuora", "tls"),
+    "sizing": define_sizing_cases(),
     "roofline": define_experiments(
         "stage_cost", *INGEST_STAGES, "seal", "sendmmsg", "sendmmsg_zerocopy", "io_uring", "io_uring_zerocopy"
     ),
