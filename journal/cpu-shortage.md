@@ -1,12 +1,94 @@
 # Slowing down in proportion when CPU time is short
 
+**The target, 40% of the bytes with half of the CPU time, is met in the simulator and missed with real processes.** See
+[Real processes](#real-processes).
+
 ## Problem
 
-With half of the CPU time that it needed, a gateway showed about a seventh of the bytes. [The previous design](cpu-batching.md)
-batched frames at the desktops and lowered the pacing rate. Each frame still cost a send and a report, so the rate dived to its
-floor. Under a cgroup quota, no worker was ever saturated, so nothing was lowered and frames expired.
+[The previous design](cpu-batching.md) batched frames at the desktops and lowered the pacing rate. Each frame still cost a send and
+a report, so the rate dived to its floor. Under a cgroup quota no worker was ever saturated, so nothing was lowered and frames expired.
 
 ## Design
 
-One variable, the heavy flows' share, sets the pacing rate and their frame rate. An integral controller holds the utilization at
-0.9. The previous design had three integrators: two batch delays and the rate.
+- **The measure** is the busiest thread's busy wall time, without the time for which it woke late, or the used part of the quota.
+  It ends at 1, so the wait in the sockets and the time with work left over are added to it.
+- **One variable,** the heavy flows' mean share, sets the pacing rate and their frame rate. It replaces three integrators.
+  Light flows' frame rate falls only once that share is at its floor.
+- **An encoder that ignores the target** is batched by the library. A frame waits only if the previous one was more recent than the
+  batch delay, so an encoder that obeys never waits.
+- **Stolen time** also idles the link, and the burst bound forbids making up for it. So the pacing rate follows what is sent while
+  the pacer's debt is full and short stalls explain it.
+- **Admission** scales the session count by the utilization that heavy flows at 30 fps would cause. It begins after a second of
+  overload, and refuses only logins and balancing moves. A limited gateway asks for at most two moves a second.
+- **The lab's encoders** capture nothing at a tick above the target, as the API asks. The next frame grows with the square root of
+  the ticks that it covers. The checker counts the time since the first of them in the frame's delay and in the picture's age.
+
+## Simulated
+
+`full_gateway.toml` at a fraction of its size on one core, one run each. The calm mix has no storm, and every encoder adapts.
+
+| Load, and its part of the CPU time | Design | Shown, % of no limit | Light fps | Light p99, ms | Share error, % |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 of the mix, 39% | Previous | 14 | 60 | 27 | 27 |
+| | New | 24 | 34 | 20 | 9 to 14 |
+| 0.4 of the mix, 49% | New | 62 | 60 | 2.0 | 7.2 |
+| 0.55 of the calm mix, 45% | New | 44 | 60 | 1.6 | No backlog |
+| 0.4 of the mix on two cores, paused for 15 ms of every 30 | New | 25 | 60 | 21 | 14 |
+
+With pauses, the link carries under half, and the storm's fixed keyframes no longer fit a share. Its flows are 42% of the bytes.
+
+Of 800 call-center sessions that logged in to one core over 6 s, 422 were admitted and kept 60 fps at a p99 of 1.1 ms. When all
+came at once, all were admitted and ran at 32 fps, with every second smooth. When one of two full gateways was killed, its 353
+sessions resumed on the other within 0.8 s.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| The total rate as the controller's state | The handshakes of a start drove it to 14 Mbps while there were no flows, and it took seconds to return. |
+| One frame for each 33 KB of share | Not compared fairly, because of the row above. 66 KB for each weight, then 80 KB for each flow, leave the fixed storm a share that its keyframes fit. |
+| One target of 0.9 at every depth | Under 10 Mbps a lower share saves only 6% of the CPU time, because turns shrink with it and doomed keyframes are still read. A slightly higher cost moved the result from 2.5 to 1.4 Gbps. A target that rises to 1 with the depth gave 2.4. |
+| The same gain for any mix | With only light flows, the heavy range took 2.5 s to cross, in which almost nothing was sent. |
+| Busy time alone as the measure | With periodic pauses it read 0.7 on saturated workers, because a pause begins when they have just caught up. |
+| Forgiving the debt at each fall of the rate | With pauses, 1.26 Gbps against 1.42. |
+| Turns of 50 ms in place of 28 | 43 light fps against 33 in the deepest case, but a share error over 10%. |
+
+## Real processes
+
+`benchmarks/cpu_shortage.py`, three runs on a 32-core EPYC VM whose cores waited for their host for 10 to 22% of their time. The runs
+without a limit were invalid twice and collapsed once, so these are no clean figures. They needed 4.5 to 4.7 cores for 8.5 to 8.7 Gbps.
+
+| Case | Shown Mbps | Light fps | Light p99, ms | Share error, % |
+| --- | --- | --- | --- | --- |
+| Half by cores, with 0.86 to 1.02 of the load | 1,412, 2,831, 1,473 | 17, 60, 15 | 69, 4.6, 70 | 87, 36, 37 |
+| Half by quota | 1,599, 1,644, 1,453 | 15, 19, 15 | 106 to 126 | 52 to 302 |
+| Half by stolen time | 283, 618, 717 | 14, 15, 15 | Infinite | 86 to 370 |
+| Twice the cores, 30% stolen in gaps of up to 15 ms | 7,201, 8,689, 8,765 | 60 | 14 to 20 | 12 to 19 |
+| 1,200 logins to one core | 43, 256, 325 | 6 to 25 | 20 to infinite | |
+
+Counting a saturated worker's input then showed three causes that the simulator had hidden.
+
+1. **Ingest probes answered each other.** Once both ends had given up the datagram path, the socket held 2 s of probes for good, at
+   35,000 a second. With at most five answers a second, 400 sessions on one core went from 32 Mbps and no picture to 1,034 Mbps and 34 light fps.
+2. **A batch delay moved a flow to TCP,** where a read took 15 µs against 4 for a datagram. So limiting light flows made each of their
+   messages dearer. They now stay on datagrams.
+3. **The share kept falling after a backlog had ended,** while the mean decayed, and needed 2 s to return from its floor. A fall
+   now also needs the newest sample to be over the target.
+
+A test with 20 light and 30 heavy sessions, whose encoders ignore the frame rate target, and a quota of 70% of 0.35 to 0.4 cores showed two more.
+
+4. **The largest turn followed the pacing rate,** and was 4 KB at 130 Mbps. It now follows the real uplink.
+5. **Waking was most of the cost,** because a quota leaves the threads mostly idle. A limited gateway now runs on the 2 ms tick.
+
+With both, the heavy sessions went from 54 fps and 1,900 lost frames to 60 fps and none, but at 3.4 of their 25 Mbps, and with a light
+p99 of 65 ms. They were not measured apart.
+
+**The table predates all five corrections,** and the simulated figures all but the first. With all of them, the simulator shows 50% for 0.4
+of the mix and 51% for the calm one, but 15 light fps for 0.5 of the mix. Other changes came in between, and the cause was not separated.
+
+## Open
+
+- A saturated worker sends a third to a half of what it sends at 90%, because overdue reads go first and hold virtual time back.
+- At a low share, half of the sends are small turns of heavy flows. A flow that is not backlogged could send a whole frame in one.
+- Shares are off by over 10% in the windows in which the share falls steeply, as when all sessions start together.
+- `check` exempts a refused login only at `max_sessions`, so a run in which a gateway is full by its CPU time fails `session_start`.

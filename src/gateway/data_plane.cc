@@ -73,7 +73,7 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
                                                std::move(ingest_sockets[shard_index]),
                                                config.create_tracer ? config.create_tracer(shard_index) : nullptr));
   }
-  pool_ = std::make_unique<WorkerPool>(std::move(workers), core_.get_uplink().get_cpu_meter());
+  pool_ = std::make_unique<WorkerPool>(std::move(workers), core_.get_uplink());
   const auto find_key = [&policy](std::uint32_t key_id) { return policy.find_key(key_id); };
   const auto assign_connection = [this, dscp = config.dscp](AcceptedConnection connection) {
     if (connection.claims.role == Role::client) set_dscp(connection.socket.get(), dscp);

@@ -50,8 +50,8 @@ WakeLimits WakePolicy::compute_limits(std::size_t thread_count, Timestamp wake_t
   has_light_load_ =
       wake_time >= heavy_input_end_time_ && urgent_input_.get_events_per_second() >= kMinLightTickEventsPerSecond;
   const Timestamp tick_time = wake_time + kLightTickInterval;
-  return !std::exchange(is_pacing_, false) && has_light_load_ ? WakeLimits{tick_time, tick_time, tick_time, true}
-                                                              : limits;
+  const bool uses_tick = (!std::exchange(is_pacing_, false) && has_light_load_) || lacks_cpu_time_;
+  return uses_tick ? WakeLimits{tick_time, tick_time, tick_time, true} : limits;
 }
 
 }  // namespace vuora

@@ -32,16 +32,22 @@ class WakePolicy {
   explicit WakePolicy(std::size_t worker_count);
 
   void count_events(EventCounts counts);
+  /// While the gateway lacks CPU time, the thread runs on the fixed tick whatever its load, because waking is most of
+  /// the cost of a thread that a quota keeps mostly idle.
+  void set_cpu_shortage(bool lacks_cpu_time) { lacks_cpu_time_ = lacks_cpu_time; }
   /// Returns the limits for the wait after a round that started at `wake_time`, while `thread_count` threads run.
   [[nodiscard]] WakeLimits compute_limits(std::size_t thread_count, Timestamp wake_time);
   /// Returns the longest interval between two rounds under the latest limits, if input is pending.
-  [[nodiscard]] Duration get_max_interval() const { return has_light_load_ ? kLightTickInterval : kMaxDeferral; }
+  [[nodiscard]] Duration get_max_interval() const {
+    return has_light_load_ || lacks_cpu_time_ ? kLightTickInterval : kMaxDeferral;
+  }
 
  private:
   std::size_t worker_count_;
   bool has_heavy_input_ = false;  // Since the last compute_limits.
   bool is_pacing_ = false;        // The same.
   bool has_light_load_ = false;
+  bool lacks_cpu_time_ = false;
   Timestamp heavy_input_end_time_;
   WakeModerator urgent_input_;
   WakeModerator timers_;

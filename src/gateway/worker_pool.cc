@@ -44,11 +44,11 @@ void wait_for_input(std::span<Worker* const> workers, EventCounter& thread_event
 
 }  // namespace
 
-WorkerPool::WorkerPool(std::vector<std::unique_ptr<Worker>> workers, CpuMeter& cpu_meter)
+WorkerPool::WorkerPool(std::vector<std::unique_ptr<Worker>> workers, SharedUplink& uplink)
     : workers_(std::move(workers)),
       run_states_(workers_.size()),
       controller_(workers_.size(), get_monotonic_time(), count_available_cores()),
-      cpu_meter_(cpu_meter),
+      uplink_(uplink),
       usable_thread_indexes_(workers_.size()),
       thread_events_(workers_.size()) {
   std::iota(usable_thread_indexes_.begin(), usable_thread_indexes_.end(), 0);
@@ -140,7 +140,7 @@ void WorkerPool::run_thread(std::size_t thread_index) {
     has_work_left = thread.round.wake_time == Worker::kNoWait;
     const Timestamp now = get_monotonic_time();
     busy_duration += now - start_time;
-    cpu_meter_.add_busy_time(thread_index, controller_.scale_to_all_threads(now - start_time));
+    uplink_.get_cpu_meter().add_busy_time(thread_index, controller_.scale_to_all_threads(now - start_time));
     if (now - report_time >= ThreadCountController::kReportInterval) {
       if (controller_.report_load(thread_index, busy_duration, std::exchange(report_time, now), now)) wake_threads();
       if (starvation.record_usage(std::exchange(busy_duration, {}), read_thread_usage()) ||
@@ -150,11 +150,12 @@ void WorkerPool::run_thread(std::size_t thread_index) {
       }
     }
     if (has_work_left) continue;
+    thread.policy.set_cpu_shortage(uplink_.is_batching());
     wait_for_input(thread.round.owned_workers, thread_events_[thread_index], thread.round.wake_time,
                    thread.policy.compute_limits(controller_.get_thread_count(), start_time));
     const Timestamp due_time = std::max(thread.round.wake_time, now + thread.policy.get_max_interval());
     if (const Timestamp end_time = get_monotonic_time(); end_time > due_time) {
-      cpu_meter_.add_lost_time(thread_index, end_time - due_time);
+      uplink_.get_cpu_meter().add_lost_time(thread_index, end_time - due_time);
     }
   }
 }

@@ -12,7 +12,7 @@ namespace vuora {
 /// Runs the workers on as few threads as their load permits, and at most one thread for each.
 class WorkerPool {
  public:
-  WorkerPool(std::vector<std::unique_ptr<Worker>> workers, CpuMeter& cpu_meter);
+  WorkerPool(std::vector<std::unique_ptr<Worker>> workers, SharedUplink& uplink);
   /// Closes every session, and waits until they have closed.
   ~WorkerPool();
 
@@ -54,7 +54,7 @@ class WorkerPool {
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<RunState> run_states_;  // By worker.
   ThreadCountController controller_;
-  CpuMeter& cpu_meter_;
+  SharedUplink& uplink_;
   std::atomic<std::uint64_t> assignment_version_ = 1;
   std::mutex usable_thread_mutex_;
   std::vector<std::size_t> usable_thread_indexes_;  // Those that are not suspended, in order. It is never empty.

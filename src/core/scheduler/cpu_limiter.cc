@@ -88,7 +88,7 @@ void CpuLimiter::update_limits(const CpuObservation& observation, Timestamp now)
   mean_sent_rate_ = mean_sent_rate_ + (sent_rate - mean_sent_rate_) * kLoadSampleWeight;
   update_session_start_time(worst, now);
   update_gap_limit(worst.gap_fraction, has_full_debt);
-  update_share(flows, now);
+  update_share(flows, pressure, now);
   if (!share_) {
     rate_limit_ = gap_limit_;
     frame_rate_limits_ = {.is_limiting = gap_limit_ < max_rate_};
@@ -103,7 +103,7 @@ void CpuLimiter::update_limits(const CpuObservation& observation, Timestamp now)
                         .is_limiting = true};
 }
 
-void CpuLimiter::update_share(const FlowMix& flows, Timestamp now) {
+void CpuLimiter::update_share(const FlowMix& flows, double pressure, Timestamp now) {
   if (mean_pressure_ > kOverloadPressure) {
     const WireRate max_share =
         compute_unlimited_share(std::min(mean_sent_rate_ * kMaxUnusedLimitRatio, max_rate_), flows);
@@ -112,7 +112,9 @@ void CpuLimiter::update_share(const FlowMix& flows, Timestamp now) {
   if (!share_) return;
   const WireRate min_frame_rate_share = kSharePerFrame * kMinFrameRate;
   const double depth = std::clamp((min_frame_rate_share - *share_) / (min_frame_rate_share - kMinCpuShare), 0.0, 1.0);
-  const double slack = std::lerp(kMinTargetPressure, kMaxTargetPressure, depth) - mean_pressure_;
+  const double target = std::lerp(kMinTargetPressure, kMaxTargetPressure, depth);
+  // The mean stays high for a while after a backlog has ended, which must not lower the share further.
+  const double slack = target - std::min(mean_pressure_, std::max(pressure, target));
   const double step = std::max(1 + (kShareGain * slack), kMinShareStep);
   const double step_count = static_cast<double>(flows.get_count()) / static_cast<double>((2 * flows.heavy_count) + 1);
   WireRate share =

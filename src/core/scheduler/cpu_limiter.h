@@ -53,7 +53,7 @@ class CpuLimiter {
   [[nodiscard]] bool is_congested(Timestamp now) const;
 
  private:
-  void update_share(const FlowMix& flows, Timestamp now);
+  void update_share(const FlowMix& flows, double pressure, Timestamp now);
   void update_gap_limit(double gap_fraction, bool has_full_debt);
   void update_session_start_time(const WorkerLoad& worst, Timestamp now);
 

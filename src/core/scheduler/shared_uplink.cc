@@ -41,6 +41,7 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
       accounts_(shares_, shard_count),
       grant_pacer_(get_pacing_rate(), shard_count, now),
       cpu_meter_(shard_count),
+      uplink_limit_(get_pacing_rate()),
       load_slots_(shard_count),
       pacer_(config, compute_max_burst(config.uplink_rate, turn_duration_, shard_count), now),
       clock_(shares_, shard_count, now),
@@ -130,6 +131,7 @@ void SharedUplink::update_shares() {
   accounts.update_shares(shares_);
   drain_count_ = rate_controller_.get_drain_count();
   offered_rate_ = offered_rate;
+  uplink_limit_ = rate_controller_.get_uplink_limit();
   session_limit_ = rate_controller_.get_session_limit();
   session_start_time_ = rate_controller_.get_cpu_limiter().get_session_start_time();
   frame_rate_limits_ = rate_controller_.get_cpu_limiter().get_frame_rate_limits();
@@ -142,7 +144,8 @@ void SharedUplink::update_shares() {
 }
 
 WireBytes SharedUplink::get_max_turn_size() const {
-  return get_pacing_rate() / UplinkPacer::kPacingFraction * turn_duration_;
+  // A rate that is lowered for lack of CPU time leaves the link as fast, and smaller turns would take more CPU time.
+  return uplink_limit_.load(std::memory_order_relaxed) / UplinkPacer::kPacingFraction * turn_duration_;
 }
 
 WireBytes SharedUplink::get_turn_size(WireRate storm_share) const {

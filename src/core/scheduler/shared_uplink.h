@@ -90,6 +90,7 @@ class SharedUplink {
   AccountTable accounts_;
   GrantPacer grant_pacer_;
   CpuMeter cpu_meter_;
+  std::atomic<WireRate> uplink_limit_;
   std::atomic<WireRate> offered_rate_;
   std::atomic<Duration> recent_debt_;
   std::atomic<Timestamp> session_start_time_ = Timestamp::min();

@@ -78,7 +78,7 @@ bool IngestChannel::may_use_datagrams() const {
 bool IngestChannel::prefers_datagrams(std::size_t size) const {
   const std::size_t count = (size + get_fragment_size() - 1) / get_fragment_size();
   const std::size_t max_count = light_limit_.get_ready_time() <= now_ ? kMaxLightFragmentCount : kMaxSmallFragmentCount;
-  return count <= max_count && sent_datagrams_.size() + count <= kIngestWindowSize && !is_stream_preferred_ &&
+  return count <= max_count && sent_datagrams_.size() + count <= kIngestWindowSize &&
          record_time_ > now_ - kMaxIngestStreamSilence;
 }
 

@@ -30,8 +30,6 @@ class IngestChannel {
   void start_probing();
   /// Uses only the stream from now on, so that the end of the stream cannot overtake a message.
   void close_datagram_path();
-  /// While this is set, new messages take the stream, where the peer reads a batch with one system call.
-  void set_stream_preferred(bool is_preferred) { is_stream_preferred_ = is_preferred; }
 
   /// The peer sends an acknowledgment of its own if it has sent no message within `max_acknowledgment_delay`.
   void send_message(ByteView message, ByteView payload, Duration max_acknowledgment_delay);
@@ -119,9 +117,8 @@ class IngestChannel {
   Duration lateness_{};  // The peak delay of acknowledgments beyond their due time, which decays.
   Timestamp lateness_time_;
   std::size_t max_datagram_size_;
-  std::size_t datagram_size_ = 0;  // 0 until a probe of that size is answered, and after a failure of the path.
-  int probe_count_ = 0;            // Since `probe_start_time_`.
-  bool is_stream_preferred_ = false;
+  std::size_t datagram_size_ = 0;    // 0 until a probe of that size is answered, and after a failure of the path.
+  int probe_count_ = 0;              // Since `probe_start_time_`.
   bool has_stream_stalled_ = false;  // Since the path became lossy.
   bool is_stream_probed_ = false;    // Until the answer arrives.
   bool is_path_closed_ = false;

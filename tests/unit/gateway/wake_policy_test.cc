@@ -23,6 +23,15 @@ TEST(WakePolicyTest, DelaysNothingAtALowEventRate) {
   EXPECT_FALSE(limits.expects_input);
 }
 
+TEST(WakePolicyTest, UsesFixedTickInCpuShortage) {
+  WakePolicy policy(5);
+  policy.set_cpu_shortage(true);
+  policy.count_events({.urgent = 1, .has_heavy_input = true, .is_pacing = true});
+  const WakeLimits limits = policy.compute_limits(5, kWakeTime);
+  EXPECT_EQ(limits.urgent_input, kWakeTime + WakePolicy::kLightTickInterval);
+  EXPECT_EQ(limits.timer, kWakeTime + WakePolicy::kLightTickInterval);
+}
+
 TEST(WakePolicyTest, DeferrableInputDoesNotDelayUrgentInput) {
   const WakeLimits limits = compute_limits_after({.urgent = 300, .deferrable = 100'000, .has_heavy_input = true});
   EXPECT_EQ(limits.urgent_input, kWakeTime);

@@ -66,7 +66,6 @@ void DesktopSideConnection::write_datagram(ByteView datagram) {
 std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionUpdate& update, Timestamp now) {
   acknowledgment_time_ = std::max(
       now, last_heartbeat_time_ + kMinAcknowledgmentInterval + update.flow_control.batch_delays.frame.to_duration());
-  if (ingest_) ingest_->set_stream_preferred(update.flow_control.batch_delays.frame.milliseconds > 0);
   health_ = update.health;
   get_echoes().set_assigned_interval(health_.heartbeat_interval.to_duration());
   if (!is_tested()) {
