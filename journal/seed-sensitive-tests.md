@@ -82,3 +82,14 @@ Seed 950000000000010 then passed. Seed 2000097016913 breaks `no_starvation` agai
 | Fault seed | Fails at 779f3ced | Fails with fewer checkpoints |
 | --- | --- | --- |
 | 2000087003253, `flow_burst` | 0 of 8 | 0 of 8 |
+
+## With repeated audio
+
+Seed 4017037 has audio and breaks `fair_share` by -10.4%. It fails with 10 of 16 seeds at 779f3ced, 12 before this change and 15 after, so it
+is a known failure again. So is 6216042, which breaks it by +10.0%, with 9 of 16 seeds at 779f3ced and 10 after.
+Seed 2000092000138 now keeps `no_starvation`.
+
+Seed 1004002341 failed with 6 of 16 seeds, against none, and showed a real fault. After a cut of 3.6 s, the desktop's old stream came back
+40 ms before its new one replaced it. An echo in that time showed the desktop as attached, so the client trusted its own stream, in which the
+gateway's `Close` then waited for TCP's back-off. Denser traffic had only moved the retransmission into that window. A client whose echoes
+stop again within the back-off now dials at once.

@@ -5,7 +5,10 @@
  * session's thread, so the caller must not hold a lock that a callback takes.
  *
  * Buffers: the library keeps no pointer that it is given, except `user_data`. A pointer that it passes to a callback
- * is valid until the callback returns. Names of causes and reasons are static strings. */
+ * is valid until the callback returns. Names of causes and reasons are static strings.
+ *
+ * Set a `struct_size` member to the sizeof of its struct. Later releases append members to such a struct, and the
+ * library reads and writes only those that the caller has. */
 #ifndef VUORA_VUORA_H
 #define VUORA_VUORA_H
 
@@ -29,6 +32,9 @@ extern "C" {
 #define VUORA_MAX_FRAME_SIZE 4000000
 /** The largest cursor update, input event or audio message. */
 #define VUORA_MAX_MESSAGE_SIZE 1024
+/** It holds 128 by 128 pixels of RGBA and a header. */
+#define VUORA_MAX_CURSOR_SHAPE_SIZE 66560
+#define VUORA_MAX_CAMERA_FRAME_SIZE 1000000
 /** Reliable channels are numbered from 0, and all are always open. */
 #define VUORA_CHANNEL_COUNT 16
 /** A channel holds this many unacknowledged bytes at its writer, and as many unread bytes at its reader. */
@@ -146,6 +152,50 @@ typedef struct vuora_statistics {
   uint64_t lost_frame_count;
 } vuora_statistics;
 
+typedef struct vuora_audio_frame {
+  size_t struct_size;
+  uint64_t index; /**< A gap is a lost frame. */
+  const uint8_t* data;
+  size_t size;
+  /** Since capture. For lip sync, compare it with the `age_ns` of video or camera frames from the same end. */
+  int64_t age_ns;
+} vuora_audio_frame;
+
+/** A member that is 0 or NULL has its default. The callbacks get the config's `user_data`. */
+typedef struct vuora_session_options {
+  size_t struct_size;
+  const void* secret; /**< As for vuora_open_desktop_with_secret. */
+  size_t secret_size;
+  /** Replaces the config's `handle_audio`. */
+  void (*handle_audio_frame)(void* user_data, const vuora_audio_frame* frame);
+  /** Client only. Gets the desktop's newest shape, also after a restart of either end. */
+  void (*handle_cursor_shape)(void* user_data, const uint8_t* data, size_t size);
+  /** Desktop only. Called once for each of the client's camera frames, in order. A new client's indexes start at 0. */
+  void (*handle_camera_frame)(void* user_data, const vuora_frame_outcome* outcome);
+} vuora_session_options;
+
+/** What a camera's encoder should make of its next picture. */
+typedef struct vuora_camera_target {
+  size_t struct_size;
+  uint64_t bits_per_second; /**< If 0, skip the picture without encoding it. */
+  size_t keyframe_budget;   /**< Unless 0, make a keyframe of at most this many bytes. */
+} vuora_camera_target;
+
+/** The counts are cumulative. "Incoming" audio is from the other end, which reports the "outgoing" figures. */
+typedef struct vuora_link_statistics {
+  size_t struct_size;
+  /* These three are the client's, and are 0 or "none" while it has no gateway. */
+  int64_t round_trip_ns;  /**< The current one to the gateway, with queues. */
+  double loss_fraction;   /**< Of the gateway's datagrams in the last 2.5 to 5 s, before repair. */
+  const char* bottleneck; /**< What limited the picture in the last second, as in `vuora status`. */
+  uint64_t incoming_audio_count;
+  uint64_t incoming_audio_lost_count; /**< After repair. */
+  int64_t incoming_audio_jitter_ns;   /**< As in RFC 3550. */
+  uint64_t outgoing_audio_count;
+  uint64_t outgoing_audio_lost_count;
+  int64_t outgoing_audio_jitter_ns;
+} vuora_link_statistics;
+
 VUORA_API const char* vuora_get_version(void);
 /** Returns the time on the monotonic clock that the library uses. */
 VUORA_API int64_t vuora_get_time_ns(void);
@@ -164,6 +214,11 @@ VUORA_API vuora_status vuora_open_desktop_with_secret(const vuora_desktop_config
                                                       size_t secret_size, vuora_session** session);
 VUORA_API vuora_status vuora_open_client_with_secret(const vuora_client_config* config, const void* secret,
                                                      size_t secret_size, vuora_session** session);
+/** The same, with a secret if `options` has one. */
+VUORA_API vuora_status vuora_open_desktop_with_options(const vuora_desktop_config* config,
+                                                       const vuora_session_options* options, vuora_session** session);
+VUORA_API vuora_status vuora_open_client_with_options(const vuora_client_config* config,
+                                                      const vuora_session_options* options, vuora_session** session);
 /** Closes the session in order, which takes at most 10 s and may make callbacks, and frees it. Accepts NULL.
  *  Input and channel bytes that are not yet acknowledged get up to 3 s.
  *  No other thread may be using the session. Fails only inside one of the session's callbacks. */
@@ -185,10 +240,24 @@ VUORA_API vuora_status vuora_set_late_frame_display(vuora_session* session, bool
 VUORA_API vuora_status vuora_get_frame_rate_target(vuora_session* session, uint32_t* frames_per_second);
 /** Desktop only. The newest update is delivered. */
 VUORA_API vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t size);
+/** Desktop only. The newest shape is delivered, on the capacity that video leaves. A recent one is not sent again. */
+VUORA_API vuora_status vuora_set_cursor_shape(vuora_session* session, const void* data, size_t size);
 /** Client only. `index` may be NULL. Fails with VUORA_ERROR_QUEUE_FULL if too much input is unacknowledged. */
 VUORA_API vuora_status vuora_send_input(vuora_session* session, const void* data, size_t size, uint64_t* index);
-/** Sent once, ahead of video. */
+/** Sent ahead of video. On a lossy link it is repeated for 37 ms, and delivered at most once. */
 VUORA_API vuora_status vuora_send_audio(vuora_session* session, const void* data, size_t size);
+/** The same. `capture_time_ns` is that of the first sample, from vuora_get_time_ns; 0 means now. */
+VUORA_API vuora_status vuora_send_audio_frame(vuora_session* session, const void* data, size_t size,
+                                              int64_t capture_time_ns);
+
+/** Client only. Call it before encoding each of the camera's pictures. */
+VUORA_API vuora_status vuora_get_camera_target(vuora_session* session, vuora_camera_target* target);
+/** Client only. `index` may be NULL. A delta frame is predicted from the previous frame, so `has_reference` must be
+ *  false. A frame that would miss its deadline of 250 ms is no error: the desktop learns that it is lost, and the next
+ *  target asks for a keyframe. */
+VUORA_API vuora_status vuora_submit_camera_frame(vuora_session* session, const vuora_frame* frame, uint64_t* index);
+/** Desktop only. The camera's decoder has failed: frames are lost as "reference_lost" until a keyframe arrives. */
+VUORA_API vuora_status vuora_request_camera_keyframe(vuora_session* session);
 
 /* Reliable channels are ordered two-way byte streams that use the capacity that video leaves. Each byte arrives exactly
  * once, also across a failover. If the other end restarts or another device takes over, a channel that was in use fails
@@ -214,8 +283,9 @@ VUORA_API vuora_status vuora_set_channel_callback(vuora_session* session,
                                                   void (*handle_channel)(void* user_data, uint32_t channel));
 
 VUORA_API vuora_status vuora_renew_token(vuora_session* session, const char* token);
-/** Also works after the session has closed. */
+/** These two also work after the session has closed. */
 VUORA_API vuora_status vuora_get_statistics(vuora_session* session, vuora_statistics* statistics);
+VUORA_API vuora_status vuora_get_link_statistics(vuora_session* session, vuora_link_statistics* statistics);
 
 #ifdef __cplusplus
 }

@@ -89,15 +89,21 @@ void export_sends(const ExportContext& context) {
   }
 }
 
-void export_channels(const ExportContext& context, MessageChannel first, MessageChannel second) {
+/// Calls `add_row(session_id, message)` for the messages of both channels.
+void visit_messages(const ExportContext& context, MessageChannel first, MessageChannel second, const auto& add_row) {
   SessionTable<MessageRow> table = read_session_table<MessageRow>(context.run_directory, context.scenario);
   for (SessionId session_id = 0; session_id < table.size(); ++session_id) {
     for (const JoinedMessage& message : join_messages(std::move(table[session_id]))) {
-      if (message.channel != first && message.channel != second) continue;
-      context.printer.add_row({session_id, get_enum_name(message.channel), message.index, to_cell(message.sent_time),
-                               to_cell(message.received_time), message.received_count, message.is_unconfirmed});
+      if (message.channel == first || message.channel == second) add_row(session_id, message);
     }
   }
+}
+
+void export_channels(const ExportContext& context, MessageChannel first, MessageChannel second) {
+  visit_messages(context, first, second, [&](SessionId session_id, const JoinedMessage& message) {
+    context.printer.add_row({session_id, get_enum_name(message.channel), message.index, to_cell(message.sent_time),
+                             to_cell(message.received_time), message.received_count, message.is_unconfirmed});
+  });
 }
 
 void export_messages(const ExportContext& context) {
@@ -106,6 +112,15 @@ void export_messages(const ExportContext& context) {
 
 void export_audio(const ExportContext& context) {
   export_channels(context, MessageChannel::audio_down, MessageChannel::audio_up);
+}
+
+void export_media(const ExportContext& context) {
+  visit_messages(
+      context, MessageChannel::cursor_shape, MessageChannel::camera,
+      [&](SessionId session_id, const JoinedMessage& message) {
+        context.printer.add_row({session_id, get_enum_name(message.channel), message.index, to_cell(message.sent_time),
+                                 to_cell(message.received_time), message.size_kilobits});
+      });
 }
 
 void export_ledger(const ExportContext& context) {
@@ -232,6 +247,7 @@ constexpr auto kExportDefinitions = std::to_array<ExportDefinition>({
     {"events", export_events, "time_ns,action,gateway,group,end_ns"},
     {"processes", export_processes, "role,index,cpu_s,max_rss_bytes"},
     {"audio", export_audio, kMessageHeader},
+    {"media", export_media, "session_id,channel,message_index,sent_ns,received_ns,size_kilobits"},
     {"uplink", export_uplink,
      "gateway,time_ns,pacing_mbps,share_per_weight_mbps,offered_mbps,debt_bytes,forgiven_bytes,sent_bytes"},
     {"rig_delays", export_rig_delays, "role,index,time_ns,lateness_ns,overflow_count"},
@@ -270,7 +286,7 @@ void export_table(const std::filesystem::path& run_directory, std::string_view t
   definition->export_rows({run_directory, scenario, printer});
   printer.finish_table();
   if (has_stored_analysis(run_directory) &&
-      (is_divided_table(table_name) || table_name == "audio" || table_name == "exemptions")) {
+      (is_divided_table(table_name) || table_name == "audio" || table_name == "media" || table_name == "exemptions")) {
     throw std::runtime_error(
         "the check was divided, so each host's output directory has only its own rows of this table");
   }

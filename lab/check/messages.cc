@@ -14,11 +14,16 @@ std::vector<JoinedMessage> join_messages(std::vector<MessageRow> rows) {
     JoinedMessage& message = messages.back();
     if (row.stage == MessageStage::sent) message.sent_time = row.time;
     if (row.stage == MessageStage::unconfirmed) message.is_unconfirmed = true;
-    if (row.stage == MessageStage::received && message.received_count++ == 0) message.received_time = row.time;
+    if (row.stage == MessageStage::received && message.received_count++ == 0) {
+      message.received_time = row.time;
+      message.size_kilobits = row.size_kilobits;
+    }
   }
   for (std::size_t index = messages.size(); index-- > 1;) {
     JoinedMessage& older = messages[index - 1];
-    if (messages[index].channel == MessageChannel::cursor && older.received_count == 0) {
+    const bool is_replaceable =
+        older.channel == MessageChannel::cursor || older.channel == MessageChannel::cursor_shape;
+    if (is_replaceable && messages[index].channel == older.channel && older.received_count == 0) {
       older.received_time = messages[index].received_time;
     }
   }

@@ -11,6 +11,7 @@ struct JoinedMessage {
   Duration sent_time = kNoTime;
   Duration received_time = kNoTime;  // For a cursor update that a newer one replaced, when the newer one arrived.
   int received_count = 0;
+  int size_kilobits = 0;
   bool is_unconfirmed = false;  // The client reported it to its application as possibly not applied.
 };
 

@@ -29,6 +29,7 @@ struct CapturedRow {
   bool is_skipped = false;
   /// The screen changed this many kDeferralUnit before `capture_time`, at a tick that the frame rate target left out.
   std::uint8_t deferral = 0;
+  MonitorId monitor_id = 0;
 
   [[nodiscard]] Duration get_change_time() const { return capture_time - (deferral * kDeferralUnit); }
   [[nodiscard]] bool is_static() const { return size_bytes == 0 && !is_skipped; }
@@ -44,6 +45,8 @@ struct OutcomeRow {
   bool is_shown = false;
   bool is_decoded = false;
   LossReason reason = LossReason::unknown;
+  bool has_monitor_id = false;  // The client named the frame's monitor.
+  MonitorId monitor_id = 0;
 };
 
 struct WireRow {
@@ -110,7 +113,7 @@ struct SendRow {
   float unsent_fraction = 0;  // Padding in a run whose status file has version 1.
 };
 
-VUORA_ENUM(MessageChannel, cursor, input, audio_down, audio_up);
+VUORA_ENUM(MessageChannel, cursor, input, audio_down, audio_up, cursor_shape, camera);
 VUORA_ENUM(MessageStage, sent, received, unconfirmed);
 
 /// One end's observation of a message. The `messages` table joins both ends.
@@ -119,6 +122,7 @@ struct MessageRow {
   std::uint32_t session_id = 0;
   MessageChannel channel = MessageChannel::cursor;
   MessageStage stage = MessageStage::sent;
+  std::uint16_t size_kilobits = 0;  // Of a received message, rounded down.
   std::int64_t message_index = 0;
   Duration time{};
 };

@@ -89,6 +89,8 @@ void read_session_keys(TomlTable& table, Group& group, const Scenario& scenario)
   group.cursor_hz = table.read_number("cursor_hz", 0, kMaxMessageHz).value_or(group.cursor_hz);
   group.input_hz = table.read_number("input_hz", 0, kMaxMessageHz).value_or(group.input_hz);
   group.audio_hz = table.read_number("audio_hz", 0, kMaxMessageHz).value_or(group.audio_hz);
+  group.cursor_shape_hz = table.read_number("cursor_shape_hz", 0, kMaxMessageHz).value_or(group.cursor_shape_hz);
+  group.camera_rate = PayloadRate::from_mbps(table.read_number("camera_mbps", 0, 25).value_or(0));
   group.channel_rate = PayloadRate::from_mbps(table.read_number("channel_mbps", 0, 100'000).value_or(0));
   if (const auto kilobytes = table.read_number("receive_buffer_kb", 2, 1'000'000)) {
     group.receive_buffer_bytes = static_cast<int>(*kilobytes * 1'000);

@@ -70,6 +70,7 @@ struct Group {
   std::shared_ptr<const FrameTrace> trace;  // Null if `video` is set.
   std::filesystem::path video;
   double size_scale = 1;
+  MonitorId monitor_count = 1;
   std::uint32_t weight = 1;
   PayloadRate max_rate = PayloadRate::from_mbps(25);
   bool adaptive = true;
@@ -83,6 +84,8 @@ struct Group {
   double cursor_hz = 0;
   double input_hz = 0;
   double audio_hz = 0;
+  double cursor_shape_hz = 0;
+  PayloadRate camera_rate;   // The most that the client's camera produces.
   PayloadRate channel_rate;  // What each end offers on a reliable channel.
   int receive_buffer_bytes = 2'000'000;
   Duration clock_offset{};
@@ -107,11 +110,12 @@ struct Event {
   std::shared_ptr<const FrameTrace> trace;
   double size_scale = 1;
   PayloadBytes keyframe_size;
-  LinkSettings link;               // The group's complete settings from this event on.
-  WireRate uplink_capacity;        // Of the gateway's real uplink from this `set_uplink` on.
-  double loss_percent = 0;         // From this `set_uplink` or `set_ingest` on.
-  Role clock_role = Role::client;  // The end whose clock `slew_clock` changes.
-  double clock_speed = 1;          // Of that clock, for `duration`.
+  std::optional<MonitorId> monitor_id;  // The only one that `set_trace` or `force_keyframe` applies to.
+  LinkSettings link;                    // The group's complete settings from this event on.
+  WireRate uplink_capacity;             // Of the gateway's real uplink from this `set_uplink` on.
+  double loss_percent = 0;              // From this `set_uplink` or `set_ingest` on.
+  Role clock_role = Role::client;       // The end whose clock `slew_clock` changes.
+  double clock_speed = 1;               // Of that clock, for `duration`.
   bool silent = false;
   bool wipe = false;
   PartitionSide side = PartitionSide::all;

@@ -24,9 +24,11 @@ MessageScript::MessageScript(const Scenario& scenario, const SessionPlan& sessio
   if (role == Role::desktop) {
     add_channel(MessageChannel::cursor, group.cursor_hz, kEventSize);
     add_channel(MessageChannel::audio_down, group.audio_hz, kAudioSize);
+    add_channel(MessageChannel::cursor_shape, group.cursor_shape_hz, kEventSize);
   } else {
     add_channel(MessageChannel::input, group.input_hz, kEventSize);
     add_channel(MessageChannel::audio_up, group.audio_hz, kAudioSize);
+    add_channel(MessageChannel::camera, group.camera_rate > PayloadRate{} ? kCameraHz : 0, kEventSize);
   }
 }
 
@@ -58,13 +60,15 @@ std::optional<MessageScript::Message> MessageScript::poll_message(Duration time)
 void MessageScript::record_arrival(MessageChannel channel, ByteView payload, Duration time) {
   // No message has index -1, so the checker reports a truncated payload as a message that was never sent.
   const std::int64_t index = payload.size() >= kEventSize ? boost::endian::load_little_s64(payload.data()) : -1;
-  record_stage(channel, MessageStage::received, index, time);
+  record_stage(channel, MessageStage::received, index, time, payload.size());
 }
 
-void MessageScript::record_stage(MessageChannel channel, MessageStage stage, std::int64_t index, Duration time) {
+void MessageScript::record_stage(MessageChannel channel, MessageStage stage, std::int64_t index, Duration time,
+                                 std::size_t size) {
   writer_.append_row({.session_id = static_cast<std::uint32_t>(session_.session_id),
                       .channel = channel,
                       .stage = stage,
+                      .size_kilobits = static_cast<std::uint16_t>(size / 125),
                       .message_index = index,
                       .time = time});
 }

@@ -5,7 +5,7 @@
 
 namespace vuora {
 
-/// The scripted cursor updates, input events and audio messages of one end of a session, and their records.
+/// The scripted cursor updates, input events, audio and camera frames of one end of a session, and their records.
 /// Each payload starts with its message index, so both ends record the same index across restarts.
 /// Times count from the scenario's time 0.
 class MessageScript {
@@ -14,7 +14,16 @@ class MessageScript {
     MessageChannel channel = MessageChannel::cursor;
     std::int64_t index = 0;
     ByteView payload;  // Valid until the next poll_message.
+
+    /// Returns the payload with zeros appended up to `size`.
+    [[nodiscard]] ByteVector pad_payload(PayloadBytes size) const {
+      ByteVector bytes(payload.begin(), payload.end());
+      bytes.resize(std::max(bytes.size(), static_cast<std::size_t>(size.count)));
+      return bytes;
+    }
   };
+
+  static constexpr double kCameraHz = 30;
 
   MessageScript(const Scenario& scenario, const SessionPlan& session, Role role,
                 const EnumArray<MessageChannel, std::int64_t>& next_indexes, TableWriter<MessageRow>& writer);
@@ -26,7 +35,8 @@ class MessageScript {
   [[nodiscard]] std::optional<Message> poll_message(Duration time);
 
   void record_arrival(MessageChannel channel, ByteView payload, Duration time);
-  void record_stage(MessageChannel channel, MessageStage stage, std::int64_t index, Duration time);
+  void record_stage(MessageChannel channel, MessageStage stage, std::int64_t index, Duration time,
+                    std::size_t size = 0);
 
  private:
   /// A pointer position or a key event, with a timestamp.

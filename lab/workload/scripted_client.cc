@@ -14,6 +14,7 @@ class ScriptedClient final : public ScriptedEndpoint, private ClientObserver {
                  TableWriter<OutcomeRow>& outcome_writer, TableWriter<MessageRow>& message_writer)
       : ScriptedEndpoint(script, message_writer),
         sink_(std::move(sink)),
+        camera_rate_(script.get_group().camera_rate),
         io_(io),
         pool_(pool),
         writer_(outcome_writer) {}
@@ -25,13 +26,28 @@ class ScriptedClient final : public ScriptedEndpoint, private ClientObserver {
   }
 
   void send_message(const MessageScript::Message& message, Timestamp protocol_time) override {
-    if (message.channel != MessageChannel::input) {
+    if (message.channel == MessageChannel::camera) {
+      send_camera_frame(message, protocol_time);
+    } else if (message.channel == MessageChannel::audio_up) {
       client_->send_audio(message.payload, protocol_time);
     } else if (const auto event_index = client_->send_input(message.payload, protocol_time); !event_index) {
       record_unconfirmed_input(message.index);
     } else if (find_message_index(*event_index) != message.index) {
       input_ranges_[*event_index] = message.index;
     }
+  }
+
+  /// The camera obeys its target at once. A picture that it skips counts as lost.
+  void send_camera_frame(const MessageScript::Message& message, Timestamp protocol_time) {
+    constexpr std::int64_t kKeyframeSizeRatio = 5;
+    const CameraTarget target = client_->get_camera_target(protocol_time);
+    if (target.rate == PayloadRate{}) return;
+    const Duration interval = from_seconds(1 / MessageScript::kCameraHz);
+    const bool is_keyframe = target.keyframe_budget > PayloadBytes{};
+    const PayloadBytes size = is_keyframe
+                                  ? std::min(target.keyframe_budget, camera_rate_ * interval * kKeyframeSizeRatio)
+                                  : std::min(target.rate, camera_rate_) * interval;
+    client_->submit_camera_frame({message.pad_payload(size), protocol_time, is_keyframe}, protocol_time);
   }
 
   [[nodiscard]] std::int64_t find_message_index(std::uint64_t event_index) const {
@@ -65,8 +81,12 @@ class ScriptedClient final : public ScriptedEndpoint, private ClientObserver {
     get_messages().record_arrival(MessageChannel::cursor, payload, get_scenario_time());
   }
 
-  void handle_audio(std::uint64_t /*index*/, ByteView payload, Timestamp /*now*/) override {
-    get_messages().record_arrival(MessageChannel::audio_down, payload, get_scenario_time());
+  void handle_cursor_shape(ByteView shape, Timestamp /*now*/) override {
+    get_messages().record_arrival(MessageChannel::cursor_shape, shape, get_scenario_time());
+  }
+
+  void handle_audio(const AudioFrame& frame, Timestamp /*now*/) override {
+    get_messages().record_arrival(MessageChannel::audio_down, frame.payload, get_scenario_time());
   }
 
   void handle_session_event(const SessionEvent& event, Timestamp /*now*/) override {
@@ -85,6 +105,7 @@ class ScriptedClient final : public ScriptedEndpoint, private ClientObserver {
   void handle_token_expiring(Timestamp now) override { client_->renew_token(create_token(), now); }
 
   FrameSink sink_;
+  PayloadRate camera_rate_;
   EndpointIo& io_;
   BufferPool& pool_;
   TableWriter<OutcomeRow>& writer_;

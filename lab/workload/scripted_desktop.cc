@@ -27,6 +27,9 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
   void send_message(const MessageScript::Message& message, Timestamp protocol_time) override {
     if (message.channel == MessageChannel::cursor) {
       desktop_->send_cursor(message.payload, protocol_time);
+    } else if (message.channel == MessageChannel::cursor_shape) {
+      constexpr PayloadBytes kShapeSize{8 + (64 * 64 * 4)};
+      desktop_->set_cursor_shape(message.pad_payload(kShapeSize), protocol_time);
     } else {
       desktop_->send_audio(message.payload, protocol_time);
     }
@@ -72,8 +75,13 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
     get_messages().record_arrival(MessageChannel::input, payload, get_scenario_time());
   }
 
-  void handle_audio(std::uint64_t /*index*/, ByteView payload, Timestamp /*now*/) override {
-    get_messages().record_arrival(MessageChannel::audio_up, payload, get_scenario_time());
+  void handle_audio(const AudioFrame& frame, Timestamp /*now*/) override {
+    get_messages().record_arrival(MessageChannel::audio_up, frame.payload, get_scenario_time());
+  }
+
+  void handle_camera_frame(const FrameOutcome& outcome, Timestamp /*now*/) override {
+    if (!outcome.loss_reason)
+      get_messages().record_arrival(MessageChannel::camera, outcome.payload, get_scenario_time());
   }
 
   [[nodiscard]] ReliableChannels& get_channels() override { return *desktop_->get_channels(); }

@@ -1,5 +1,6 @@
 import {
   type Bytes,
+  type CameraTarget,
   CHANNEL_BUFFER_SIZE,
   CHANNEL_COUNT,
   type FrameOutcome,
@@ -47,6 +48,12 @@ function requireViewerMessage(message: ViewerMessage): ViewerMessage {
     for (const axis of ["x", "y"] as const) requireInteger(axis, message[axis], 2 ** 31 - 1, -(2 ** 31));
   }
   return message;
+}
+
+/** Returns the time on the clock that the worker shares. */
+function convertCaptureTime(captureTimeMs: number): number {
+  if (captureTimeMs >= 0 && captureTimeMs <= performance.now()) return performance.timeOrigin + captureTimeMs;
+  throw new VuoraError("invalid_argument", `captureTimeMs must come from performance.now(), got ${captureTimeMs}`);
 }
 
 /** Copies at most a channel's buffer. A message to a worker would copy the whole ArrayBuffer behind a view. */
@@ -109,9 +116,19 @@ export class ClientSession {
     return this.#callWorker("sendViewerMessage", requireViewerMessage(message));
   }
 
-  /** Sent once, ahead of other traffic. */
-  async sendAudio(data: Uint8Array): Promise<void> {
-    return this.#callWorker("sendAudio", copyData(data));
+  /** Sent ahead of other traffic. `captureTimeMs` is that of the first sample, from `performance.now()`. */
+  async sendAudio(data: Uint8Array, captureTimeMs = performance.now()): Promise<void> {
+    return this.#callWorker("sendAudio", copyData(data), convertCaptureTime(captureTimeMs));
+  }
+
+  /** Call it before encoding each of the camera's pictures. */
+  async getCameraTarget(): Promise<CameraTarget> {
+    return this.#callWorker("getCameraTarget");
+  }
+
+  /** Returns the frame's index. A delta frame is predicted from the previous frame. */
+  async submitCameraFrame(data: Uint8Array, isKeyframe: boolean, captureTimeMs = performance.now()): Promise<number> {
+    return this.#callWorker("submitCameraFrame", copyData(data), isKeyframe, convertCaptureTime(captureTimeMs));
   }
 
   /** The decoder has failed: frames are lost as `reference_lost` until the keyframe that this requests. */
@@ -186,9 +203,9 @@ export class ClientSession {
 
   #handleMessage(message: WorkerMessage): void {
     if (message.type === "event") {
-      if (message.handler === "handleFrame") {
-        (message.parameters[0] as FrameOutcome).ageMs += Math.max(getSharedTime() - message.sendTimeMs, 0);
-      }
+      const delayMs = Math.max(getSharedTime() - message.sendTimeMs, 0);
+      if (message.handler === "handleFrame") (message.parameters[0] as FrameOutcome).ageMs += delayMs;
+      if (message.handler === "handleAudio") (message.parameters[2] as number) += delayMs;
       const handler = this.#handlers[message.handler];
       if (handler !== undefined) Reflect.apply(handler, this.#handlers, message.parameters);
       return;

@@ -1,6 +1,6 @@
 // The WebAssembly module that web/wasm/browser_client.cc defines.
 
-import type { Bytes, ErrorCode, SessionState, SessionStatistics, ViewerMessage } from "./types.js";
+import type { Bytes, CameraTarget, ErrorCode, SessionState, SessionStatistics, ViewerMessage } from "./types.js";
 
 export type Result<Value> = { value: Value; code?: undefined } | { code: ErrorCode; message: string };
 
@@ -21,7 +21,8 @@ export interface CoreObserver {
   handleState(state: SessionState, gatewayId: number, epoch: number, cause: string): void;
   handleFrame(index: number, lossReason: string | null, data: Bytes, isKeyframe: boolean, ageMs: number): void;
   handleCursor(data: Bytes): void;
-  handleAudio(index: number, data: Bytes): void;
+  handleCursorShape(data: Bytes): void;
+  handleAudio(index: number, data: Bytes, ageMs: number): void;
   handleChannel(channel: number): void;
   handleInputUnconfirmed(firstIndex: number, eventCount: number): void;
   handleTokenExpiring(): void;
@@ -43,7 +44,9 @@ export interface CoreClient extends StreamHandlers {
 
   sendInput(data: Uint8Array): Result<number>;
   sendViewerMessage(message: ViewerMessage): Result<number>;
-  sendAudio(data: Uint8Array): Result<void>;
+  sendAudio(data: Uint8Array, ageMs: number): Result<void>;
+  getCameraTarget(): Result<CameraTarget>;
+  submitCameraFrame(data: Uint8Array, isKeyframe: boolean, ageMs: number): Result<number>;
   requestKeyframe(): Result<void>;
   setMaxFrameRate(framesPerSecond: number): Result<void>;
   writeChannel(channel: number, data: Uint8Array): Result<number>;

@@ -30,6 +30,23 @@ export interface FrameOutcome {
   ageMs: number;
 }
 
+/** What a camera's encoder should make of its next picture. */
+export interface CameraTarget {
+  /** If 0, skip the picture without encoding it. */
+  bitsPerSecond: number;
+  /** Unless 0, make a keyframe of at most this many bytes. */
+  keyframeBudget: number;
+}
+
+export interface AudioStatistics {
+  /** The frames that arrived. */
+  count: number;
+  /** After repair. */
+  lostCount: number;
+  /** As in RFC 3550. */
+  jitterMs: number;
+}
+
 /** Counters are cumulative. */
 export interface SessionStatistics {
   state: SessionState;
@@ -38,6 +55,13 @@ export interface SessionStatistics {
   hasStandby: boolean;
   /** The minimum to the gateway. */
   roundTripMs: number;
+  /** With queues. */
+  currentRoundTripMs: number;
+  /** What limited the picture in the last second, as in `vuora status`. */
+  bottleneck: string;
+  incomingAudio: AudioStatistics;
+  /** As the desktop has reported it. */
+  outgoingAudio: AudioStatistics;
   /** Of the frames whose `lossReason` was null. */
   frameCount: number;
   frameBytes: number;
@@ -60,8 +84,10 @@ export interface SessionHandlers {
   handleFrame?: (outcome: FrameOutcome) => void;
   /** Never called with an older update after a newer one. */
   handleCursor?: (data: Bytes) => void;
-  /** A gap in `index` is a lost message. */
-  handleAudio?: (index: number, data: Bytes) => void;
+  /** Gets the desktop's newest shape, also after a restart of either end. */
+  handleCursorShape?: (data: Bytes) => void;
+  /** A gap in `index` is a lost frame. For lip sync, compare `ageMs` with that of video frames. */
+  handleAudio?: (index: number, data: Bytes, ageMs: number) => void;
   /** Bytes of `channel` have arrived or were acknowledged, or it was reset. */
   handleChannel?: (channel: number) => void;
   /** These input events may or may not have been applied, and are never sent again. */

@@ -33,7 +33,8 @@ const observer: CoreObserver = {
     sendEvent("handleFrame", [{ index, lossReason, data, isKeyframe, ageMs }], data);
   },
   handleCursor: (view) => sendEvent("handleCursor", [view.slice()]),
-  handleAudio: (index, view) => sendEvent("handleAudio", [index, view.slice()]),
+  handleCursorShape: (view) => sendEvent("handleCursorShape", [view.slice()]),
+  handleAudio: (index, view, ageMs) => sendEvent("handleAudio", [index, view.slice(), ageMs]),
   handleChannel: (channel) => sendEvent("handleChannel", [channel]),
   handleInputUnconfirmed: (firstIndex, eventCount) => sendEvent("handleInputUnconfirmed", [firstIndex, eventCount]),
   handleTokenExpiring: () => sendEvent("handleTokenExpiring", []),
@@ -74,7 +75,10 @@ const methods: { [Name in MethodName]: MaybeAsync<WorkerMethods[Name]> } = {
   },
   sendInput: (data) => finishCall(client.sendInput(data)),
   sendViewerMessage: (message) => finishCall(client.sendViewerMessage(message)),
-  sendAudio: (data) => finishCall(client.sendAudio(data)),
+  sendAudio: (data, captureTimeMs) => finishCall(client.sendAudio(data, getSharedTime() - captureTimeMs)),
+  getCameraTarget: () => finishCall(client.getCameraTarget()),
+  submitCameraFrame: (data, isKeyframe, captureTimeMs) =>
+    finishCall(client.submitCameraFrame(data, isKeyframe, getSharedTime() - captureTimeMs)),
   requestKeyframe: () => finishCall(client.requestKeyframe()),
   setMaxFrameRate: (framesPerSecond) => finishCall(client.setMaxFrameRate(framesPerSecond)),
   writeChannel: (channel, data) => finishCall(client.writeChannel(channel, data)),

@@ -1,12 +1,15 @@
 // The messages between a ClientSession and its worker.
 
-import type { Bytes, ErrorCode, SessionHandlers, SessionStatistics, ViewerMessage } from "./types.js";
+import type { Bytes, CameraTarget, ErrorCode, SessionHandlers, SessionStatistics, ViewerMessage } from "./types.js";
 
 export interface WorkerMethods {
   openSession(token: string, scheme: string, addresses: string[], secret: Uint8Array | undefined): void;
   sendInput(data: Uint8Array): number;
   sendViewerMessage(message: ViewerMessage): number;
-  sendAudio(data: Uint8Array): void;
+  /** `captureTimeMs` is on the clock of getSharedTime, here and below. */
+  sendAudio(data: Uint8Array, captureTimeMs: number): void;
+  getCameraTarget(): CameraTarget;
+  submitCameraFrame(data: Uint8Array, isKeyframe: boolean, captureTimeMs: number): number;
   requestKeyframe(): void;
   setMaxFrameRate(framesPerSecond: number): void;
   writeChannel(channel: number, data: Uint8Array): number;

@@ -1,9 +1,7 @@
-import type { Bytes, ClientSession } from "../client/index.js";
+import type { Bytes } from "../client/index.js";
 import { getElement } from "./elements.js";
-import { ReliableMessageChannel } from "./message_channel.js";
 import { convertToWindow, type Point } from "./picture_geometry.js";
 
-const CURSOR_SHAPE_CHANNEL = 1;
 const SHAPE_HEADER_SIZE = 8;
 /** Browsers ignore a larger CSS cursor. */
 const MAX_SHAPE_SIDE = 128;
@@ -15,16 +13,11 @@ const LOCAL_CONTROL_MS = 1000;
  * Gives the local pointer the desktop's shape, so that it moves without delay, and draws it where the desktop moves it.
  */
 export class Cursor {
-  readonly channel: ReliableMessageChannel;
   readonly #image = getElement<HTMLImageElement>("cursor");
   #hotspot: Point | null = null;
   #localMoveTime = -Infinity;
 
-  constructor(
-    session: ClientSession,
-    private readonly canvas: HTMLCanvasElement,
-  ) {
-    this.channel = new ReliableMessageChannel(session, CURSOR_SHAPE_CHANNEL, (message) => this.#handleShape(message));
+  constructor(private readonly canvas: HTMLCanvasElement) {
     canvas.addEventListener("pointermove", () => {
       this.#localMoveTime = performance.now();
       this.#image.hidden = true;
@@ -40,7 +33,7 @@ export class Cursor {
     this.#image.hidden = false;
   }
 
-  #handleShape(message: Bytes): void {
+  handleShape(message: Bytes): void {
     if (message.length < SHAPE_HEADER_SIZE) return;
     const fields = new DataView(message.buffer, message.byteOffset);
     const [width = 0, height = 0, x = 0, y = 0] = [0, 2, 4, 6].map((offset) => fields.getUint16(offset));

@@ -41,9 +41,11 @@ async function runViewer(link: SessionLink, token: string): Promise<void> {
     },
     handleFrame: (outcome) => picture.handleFrame(outcome),
     handleCursor: (data) => cursor.handlePosition(data),
+    handleCursorShape: (data) => cursor.handleShape(data),
     handleAudio: (_index, data) => speaker.handlePacket(data),
-    handleChannel: (channel) =>
-      [clipboard.channel, cursor.channel].find((entry) => entry.channel === channel)?.handleChange(),
+    handleChannel(channel) {
+      if (channel === clipboard.channel.channel) clipboard.channel.handleChange();
+    },
     handleInputUnconfirmed: showInputNotice,
     handleTokenExpiring: () => void renewToken(session, link),
   };
@@ -56,7 +58,7 @@ async function runViewer(link: SessionLink, token: string): Promise<void> {
   const status: StatusDisplay = new StatusDisplay(picture);
   const input = new InputQueue(session, showInputNotice);
   const clipboard = new Clipboard(session, showNotice);
-  const cursor = new Cursor(session, canvas);
+  const cursor = new Cursor(canvas);
   const speaker = new Speaker();
   const sendInput = input.sendMessage.bind(input);
   const keyboard = new Keyboard(sendInput, () => input.holdUntil(clipboard.waitForPaste()));

@@ -2,6 +2,8 @@
 
 #include <emscripten/bind.h>
 
+#include <cmath>
+
 #include "browser_io.h"
 #include "browser_random.h"
 #include "core/base/error.h"
@@ -64,6 +66,16 @@ Duration read_suspended_duration() {
 double require_stream(std::optional<std::size_t> size) {
   if (!size) throw CodedError("channel_reset", "the other end restarted, which reset the channel");
   return static_cast<double>(*size);
+}
+
+Timestamp convert_age(double age_ms) { return get_browser_time() - from_seconds(age_ms / 1e3); }
+
+JsValue convert_audio_counters(const AudioCounters& counters) {
+  JsValue result = JsValue::object();
+  result.set("count", static_cast<double>(counters.received_count));
+  result.set("lostCount", static_cast<double>(counters.lost_count));
+  result.set("jitterMs", counters.jitter_us / 1e3);
+  return result;
 }
 
 ViewerMessage convert_viewer_message(const JsValue& message) {
@@ -141,8 +153,26 @@ class BrowserClient {
     return capture_result([&] { return send_input_bytes(encoder_.encode_message(convert_viewer_message(message))); });
   }
 
-  JsValue send_audio(const std::string& data) {
-    return capture_result([&] { get_open_session().send_audio(view_as_bytes(data), get_browser_time()); });
+  JsValue send_audio(const std::string& data, double age_ms) {
+    return capture_result(
+        [&] { get_open_session().send_audio(view_as_bytes(data), convert_age(age_ms), get_browser_time()); });
+  }
+
+  JsValue get_camera_target() {
+    return capture_result([&] {
+      const CameraTarget target = get_open_session().get_camera_target(get_browser_time());
+      JsValue result = JsValue::object();
+      result.set("bitsPerSecond", std::floor(target.rate.bytes_per_second * 8));
+      result.set("keyframeBudget", static_cast<double>(target.keyframe_budget.count));
+      return result;
+    });
+  }
+
+  JsValue submit_camera_frame(const std::string& data, bool is_keyframe, double age_ms) {
+    return capture_result([&] {
+      const CameraFrame frame{view_as_bytes(data), convert_age(age_ms), is_keyframe};
+      return static_cast<double>(get_open_session().submit_camera_frame(frame, get_browser_time()));
+    });
   }
 
   JsValue request_keyframe() {
@@ -200,6 +230,10 @@ class BrowserClient {
       result.set("epoch", statistics.epoch);
       result.set("hasStandby", statistics.has_standby);
       result.set("roundTripMs", to_milliseconds(statistics.round_trip));
+      result.set("currentRoundTripMs", to_milliseconds(statistics.link.round_trip));
+      result.set("bottleneck", std::string(get_enum_name(statistics.link.bottleneck)));
+      result.set("incomingAudio", convert_audio_counters(statistics.received_audio));
+      result.set("outgoingAudio", convert_audio_counters(statistics.sent_audio));
       result.set("frameCount", static_cast<double>(statistics.frame_count));
       result.set("frameBytes", static_cast<double>(statistics.frame_bytes.count));
       result.set("lostFrameCounts", lost_frame_counts);
@@ -248,6 +282,8 @@ EMSCRIPTEN_BINDINGS(vuora) {
       .function("sendInput", &BrowserClient::send_input)
       .function("sendViewerMessage", &BrowserClient::send_viewer_message)
       .function("sendAudio", &BrowserClient::send_audio)
+      .function("getCameraTarget", &BrowserClient::get_camera_target)
+      .function("submitCameraFrame", &BrowserClient::submit_camera_frame)
       .function("requestKeyframe", &BrowserClient::request_keyframe)
       .function("setMaxFrameRate", &BrowserClient::set_max_frame_rate)
       .function("writeChannel", &BrowserClient::write_channel)

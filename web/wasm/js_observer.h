@@ -17,8 +17,9 @@ class JsObserver final : public ClientObserver {
 
   void handle_token_expiring(Timestamp /*now*/) override { observer_.call<void>("handleTokenExpiring"); }
 
-  void handle_audio(std::uint64_t index, ByteView payload, Timestamp /*now*/) override {
-    observer_.call<void>("handleAudio", static_cast<double>(index), view_as_js_array(payload));
+  void handle_audio(const AudioFrame& frame, Timestamp /*now*/) override {
+    observer_.call<void>("handleAudio", static_cast<double>(frame.index), view_as_js_array(frame.payload),
+                         to_milliseconds(frame.age));
   }
 
   void handle_channel_change(std::uint32_t channel, Timestamp /*now*/) override {
@@ -34,6 +35,10 @@ class JsObserver final : public ClientObserver {
 
   void handle_cursor(ByteView payload, Timestamp /*now*/) override {
     observer_.call<void>("handleCursor", view_as_js_array(payload));
+  }
+
+  void handle_cursor_shape(ByteView shape, Timestamp /*now*/) override {
+    observer_.call<void>("handleCursorShape", view_as_js_array(shape));
   }
 
   void handle_input_unconfirmed(std::uint64_t first_index, std::uint64_t event_count, Timestamp /*now*/) override {

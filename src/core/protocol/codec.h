@@ -7,6 +7,7 @@
 //   variant                        alternative index, then the value
 //   string, bytes, list, array     element count, then the elements
 //   struct                         its members, in declaration order
+//   struct with a type `Packed`    the value of that type that its `pack_members` returns
 //   extensible struct              size in bytes, then its members without unset optionals or added fields at the end
 // Each alternative of a MessageVariant is extensible, and so is a struct that declares `kIsExtensible`. The decoder
 // skips members that it does not know, and leaves absent ones at their defaults.
@@ -45,6 +46,8 @@ template <typename T>
 concept Versioned = requires { T::kFirstVersion; };
 template <typename T>
 concept Extensible = T::kIsExtensible;
+template <typename T>
+concept Packable = requires { &T::pack_members; };
 template <typename T>
 concept Messages = Variant<T> && std::same_as<boost::mp11::mp_back<T>, UnknownMessage>;
 
@@ -91,6 +94,8 @@ class Writer {
       } else {
         for (const auto& element : value) write_value(element);
       }
+    } else if constexpr (Packable<T>) {
+      write_value(value.pack_members());
     } else {
       boost::pfr::for_each_field(value, [&](const auto& member) { this->write_value(member); });
     }
@@ -263,6 +268,10 @@ class Decoder {
       value = read_bytes(read_count(input_.size()));
     } else if constexpr (codec_detail::Sequence<T>) {
       read_sequence(value);
+    } else if constexpr (codec_detail::Packable<T>) {
+      typename T::Packed packed{};
+      read_value(packed);
+      value = T::unpack_members(packed);
     } else if constexpr (codec_detail::Versioned<T>) {
       if (format_version_ >= T::kFirstVersion) read_value(value.value);
     } else {

@@ -42,9 +42,23 @@ struct LossNotice {
   FrameIndex first_index = 0;
   std::uint32_t frame_count = 0;
   LossReason reason = LossReason::unknown;
+  /// Unset in a session of one monitor, and for frames of any monitors that an interruption lost.
+  std::optional<MonitorId> monitor_id;
 
   [[nodiscard]] FrameIndex get_end_index() const { return first_index + frame_count; }
   bool operator==(const LossNotice&) const = default;
+
+  /// The encoding in a list, which names no monitors.
+  struct Packed {
+    FrameIndex first_index = 0;
+    std::uint32_t frame_count = 0;
+    LossReason reason = LossReason::unknown;
+  };
+
+  [[nodiscard]] Packed pack_members() const { return {first_index, frame_count, reason}; }
+  [[nodiscard]] static LossNotice unpack_members(const Packed& packed) {
+    return {packed.first_index, packed.frame_count, packed.reason};
+  }
 };
 
 }  // namespace vuora

@@ -12,9 +12,25 @@ struct FrameDescriptor {
   FrameIndex index = 0;
   std::uint32_t reference_distance = 0;  // The frame is predicted from `index - reference_distance`; 0 is a keyframe.
   Timestamp capture_time;                // The earliest possible capture time on the gateway's clock.
+  MonitorId monitor_id = 0;
 
   [[nodiscard]] bool is_keyframe() const { return reference_distance == 0; }
   [[nodiscard]] FrameIndex get_reference_index() const { return index - reference_distance; }
+
+  /// The encoding, in which the first monitor's id takes no space.
+  struct Packed {
+    FrameIndex index = 0;
+    std::uint64_t reference = 0;  // `monitor_id` above the 32 bits of `reference_distance`.
+    Timestamp capture_time;
+  };
+
+  [[nodiscard]] Packed pack_members() const {
+    return {index, reference_distance | (std::uint64_t{monitor_id} << 32), capture_time};
+  }
+  [[nodiscard]] static FrameDescriptor unpack_members(const Packed& packed) {
+    return {packed.index, static_cast<std::uint32_t>(packed.reference), packed.capture_time,
+            static_cast<MonitorId>((packed.reference >> 32) % kMaxMonitorCount)};
+  }
 };
 
 inline constexpr std::size_t kMaxFrameDescriptorSize = 32;

@@ -226,6 +226,11 @@ struct DeferredMessage {
   ByteView payload;
 };
 
+/// The monitors that need a picture, from now until the end of the epoch. Without this message, only the first does.
+struct OpenMonitors {
+  MonitorMask monitors = 1;
+};
+
 /// A client whose address the gateway has validated.
 struct AttachedClient {
   std::uint64_t instance_id = 0;
@@ -266,12 +271,19 @@ struct FinalCheckpoint {
 
 using DesktopToGateway = MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat,
                                         FrameHeader, CursorUpdate, LossNotice, Activate, DetachClient,
-                                        ReservationRequest, FrameOffer, DeferredMessage, ReferralRequest>;
+                                        ReservationRequest, FrameOffer, DeferredMessage, ReferralRequest, OpenMonitors>;
 using GatewayToDesktop = MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate,
                                         FinalCheckpoint, KeyframeGrant, LossNotice, MoveRequest, HelloRequest,
                                         ResumptionToken, ReservationAnswer, FrameRequest, RenewalRequest, Referral>;
 
 // Client and gateway.
+
+/// The members of ClientStatus with the same names, for the frames of one monitor.
+struct MonitorStatus {
+  std::optional<FrameIndex> last_decoded_index;
+  std::optional<FrameIndex> last_undecodable_index;
+  std::optional<FrameIndex> newest_late_index;
+};
 
 /// The client's heartbeat. It is cumulative, and travels with every feedback datagram.
 struct ClientStatus {
@@ -287,6 +299,21 @@ struct ClientStatus {
   std::optional<EchoRequest> echo_request;
   std::optional<FrameRate> max_frame_rate;  // What the decoder sustains.
   std::optional<ShortDuration> lateness;    // Of this connection's recent echoes, if that is significant.
+  /// By monitor id. Unset while the client knows only the first monitor.
+  std::optional<std::vector<MonitorStatus>> monitors;
+};
+
+/// How well a gateway serves one client. It encodes in one byte.
+struct ServiceCondition {
+  bool is_degraded = false;                                 // The gateway.
+  Bottleneck bottleneck = Bottleneck::none;  // In the last whole second.
+
+  using Packed = std::uint32_t;
+
+  [[nodiscard]] Packed pack_members() const { return (static_cast<Packed>(bottleneck) * 2) + (is_degraded ? 1 : 0); }
+  [[nodiscard]] static ServiceCondition unpack_members(Packed packed) {
+    return {packed % 2 != 0, packed / 2 < kEnumSize<Bottleneck> ? static_cast<Bottleneck>(packed / 2) : Bottleneck::none};
+  }
 };
 
 /// Answers the newest EchoRequest. A new primary repeats it until `ClientStatus::highest_epoch` confirms the
@@ -298,7 +325,7 @@ struct ClientEcho {
   Epoch epoch = 0;
   FrameIndex first_frame_index = 0;  // From Activate.
   bool is_desktop_attached = false;
-  bool is_degraded = false;
+  ServiceCondition condition;
   DeliveryCounts requests;           // Up to the echoed one.
   std::uint32_t probe_count = 0;     // As in LossProbe.
   ShortDuration heartbeat_interval;  // Unless 0, it replaces get_primary_heartbeat_interval while the screen is static.

@@ -26,6 +26,7 @@ struct EncoderCapabilities {
 struct KeyframeGrant {
   PayloadBytes byte_budget;
   std::optional<FrameIndex> reference_index;
+  std::optional<MonitorId> monitor_id;  // Unset for all open monitors, which divide the budget.
 };
 
 }  // namespace vuora

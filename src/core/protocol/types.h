@@ -16,6 +16,11 @@ using ConnectionId = std::uint64_t;
 /// Raised by the desktop at each activation. A connection has epoch 0 as a standby, and is activated at most once.
 using Epoch = std::uint32_t;
 using FrameIndex = std::uint64_t;
+/// Names one of a session's video streams. All share one sequence of frame indexes.
+using MonitorId = std::uint8_t;
+inline constexpr MonitorId kMaxMonitorCount = 16;
+/// Bit `n` stands for monitor `n`.
+using MonitorMask = std::uint16_t;
 /// In frames per second.
 using FrameRate = std::uint32_t;
 

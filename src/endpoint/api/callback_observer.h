@@ -25,6 +25,15 @@ static_assert(convert_state(SessionState::connecting) == VUORA_STATE_CONNECTING 
               convert_state(SessionState::refused) == VUORA_STATE_REFUSED &&
               convert_state(SessionState::closed) == VUORA_STATE_CLOSED);
 
+[[nodiscard]] inline vuora_frame_outcome convert_outcome(const FrameOutcome& outcome) {
+  return {.index = outcome.index,
+          .loss_reason = outcome.loss_reason ? convert_name(get_enum_name(*outcome.loss_reason)) : nullptr,
+          .data = outcome.payload.data(),
+          .size = outcome.payload.size(),
+          .is_keyframe = outcome.is_keyframe,
+          .age_ns = outcome.age.count()};
+}
+
 /// The callback that vuora_set_channel_callback sets. It remembers the changes that occur while there is none.
 class ChannelCallback {
  public:
@@ -55,8 +64,8 @@ template <typename Observer, typename Config>
 class CallbackObserver : public Observer {
  public:
   /// `handle_close` runs before the application learns that the session has closed.
-  CallbackObserver(const Config& config, std::function<void()> handle_close)
-      : config_(config), handle_close_(std::move(handle_close)) {}
+  CallbackObserver(const Config& config, const vuora_session_options& options, std::function<void()> handle_close)
+      : config_(config), options_(options), handle_close_(std::move(handle_close)) {}
 
   void handle_session_event(const SessionEvent& event, Timestamp /*now*/) override {
     if (event.state == SessionState::closed) handle_close_();
@@ -69,8 +78,17 @@ class CallbackObserver : public Observer {
 
   void handle_token_expiring(Timestamp /*now*/) override { invoke_callback(config_.session.handle_token_expiring); }
 
-  void handle_audio(std::uint64_t index, ByteView payload, Timestamp /*now*/) override {
-    invoke_callback(config_.session.handle_audio, index, payload.data(), payload.size());
+  void handle_audio(const AudioFrame& frame, Timestamp /*now*/) override {
+    const vuora_audio_frame converted_frame{.struct_size = sizeof(vuora_audio_frame),
+                                            .index = frame.index,
+                                            .data = frame.payload.data(),
+                                            .size = frame.payload.size(),
+                                            .age_ns = frame.age.count()};
+    if (options_.handle_audio_frame != nullptr) {
+      invoke_callback(options_.handle_audio_frame, &converted_frame);
+    } else {
+      invoke_callback(config_.session.handle_audio, frame.index, converted_frame.data, converted_frame.size);
+    }
   }
 
   void handle_channel_change(ChannelNumber channel, Timestamp /*now*/) override {
@@ -80,6 +98,7 @@ class CallbackObserver : public Observer {
 
  protected:
   [[nodiscard]] const Config& get_config() const { return config_; }
+  [[nodiscard]] const vuora_session_options& get_options() const { return options_; }
 
   void invoke_callback(auto* callback, auto... arguments) const {
     if (callback != nullptr) callback(config_.session.user_data, arguments...);
@@ -87,6 +106,7 @@ class CallbackObserver : public Observer {
 
  private:
   Config config_;
+  vuora_session_options options_;
   std::function<void()> handle_close_;
   ChannelCallback channel_callback_{config_.session.user_data};
 };
@@ -116,6 +136,11 @@ class DesktopCallbackObserver final : public CallbackObserver<DesktopObserver, v
   }
 
   void handle_input_reset(Timestamp /*now*/) override { invoke_callback(get_config().handle_input_reset); }
+
+  void handle_camera_frame(const FrameOutcome& outcome, Timestamp /*now*/) override {
+    const vuora_frame_outcome converted_outcome = convert_outcome(outcome);
+    invoke_callback(get_options().handle_camera_frame, &converted_outcome);
+  }
 };
 
 class ClientCallbackObserver final : public CallbackObserver<ClientObserver, vuora_client_config> {
@@ -123,18 +148,16 @@ class ClientCallbackObserver final : public CallbackObserver<ClientObserver, vuo
   using CallbackObserver::CallbackObserver;
 
   void handle_frame_outcome(const FrameOutcome& outcome, Timestamp /*now*/) override {
-    const vuora_frame_outcome converted_outcome{
-        .index = outcome.index,
-        .loss_reason = outcome.loss_reason ? convert_name(get_enum_name(*outcome.loss_reason)) : nullptr,
-        .data = outcome.payload.data(),
-        .size = outcome.payload.size(),
-        .is_keyframe = outcome.is_keyframe,
-        .age_ns = outcome.age.count()};
+    const vuora_frame_outcome converted_outcome = convert_outcome(outcome);
     invoke_callback(get_config().handle_frame, &converted_outcome);
   }
 
   void handle_cursor(ByteView payload, Timestamp /*now*/) override {
     invoke_callback(get_config().handle_cursor, payload.data(), payload.size());
+  }
+
+  void handle_cursor_shape(ByteView shape, Timestamp /*now*/) override {
+    invoke_callback(get_options().handle_cursor_shape, shape.data(), shape.size());
   }
 
   void handle_input_unconfirmed(std::uint64_t first_index, std::uint64_t event_count, Timestamp /*now*/) override {

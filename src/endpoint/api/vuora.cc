@@ -1,5 +1,6 @@
 #include "vuora/vuora.h"
 
+#include <cstring>
 #include <mutex>
 
 #include "core/base/error.h"
@@ -17,6 +18,7 @@ using namespace vuora;
 
 static_assert(VUORA_MAX_FRAME_SIZE == kMaxFrameSize.count && VUORA_MAX_MESSAGE_SIZE == kMaxApplicationMessageSize);
 static_assert(VUORA_CHANNEL_COUNT == kChannelCount && VUORA_CHANNEL_BUFFER_SIZE == kChannelBufferSize);
+static_assert(VUORA_MAX_CURSOR_SHAPE_SIZE == kMaxCursorShapeSize && VUORA_MAX_CAMERA_FRAME_SIZE == kMaxCameraFrameSize);
 
 struct vuora_session {  // NOLINT(readability-identifier-naming): the C API names it.
   Timestamp start_time;
@@ -81,20 +83,54 @@ std::filesystem::path choose_state_path(const EndpointConfig& config) {
   return prepare_default_state_file(directory, config);
 }
 
-/// The arguments of a function that takes a broker secret, not yet validated.
-struct SecretArgument {
-  const void* data = nullptr;
-  std::size_t size = 0;
-};
-
-ByteVector convert_secret(const std::optional<SecretArgument>& secret) {
-  if (!secret) return {};
-  if (secret->size < VUORA_MIN_SECRET_SIZE) {
-    throw InputError("secret_size must be at least " + std::to_string(VUORA_MIN_SECRET_SIZE) + ", got " +
-                     std::to_string(secret->size));
+/// Returns how many bytes of `value` both the caller and this library know.
+template <typename Struct>
+std::size_t get_common_size(const Struct* value, std::string_view name) {
+  if (require_pointer(value, name)->struct_size <= sizeof(value->struct_size)) {
+    throw InputError(std::string(name) + "->struct_size must be the sizeof of the struct, got " +
+                     std::to_string(value->struct_size));
   }
-  const ByteView bytes = view_data(require_pointer(secret->data, "secret"), secret->size);
+  return std::min(value->struct_size, sizeof(Struct));
+}
+
+template <typename Struct>
+void write_sized_struct(Struct value, Struct* output, std::string_view name) {
+  value.struct_size = get_common_size(output, name);
+  std::memcpy(output, &value, value.struct_size);
+}
+
+vuora_session_options read_options(const vuora_session_options* options) {
+  vuora_session_options result{};
+  const std::size_t size = get_common_size(options, "options");
+  std::memcpy(&result, options, size);
+  return result;
+}
+
+void check_secret(const void* secret, std::size_t size) {
+  if (size < VUORA_MIN_SECRET_SIZE) {
+    throw InputError("secret_size must be at least " + std::to_string(VUORA_MIN_SECRET_SIZE) + ", got " +
+                     std::to_string(size));
+  }
+  require_pointer(secret, "secret");
+}
+
+vuora_session_options create_secret_options(const void* secret, std::size_t size) {
+  check_secret(secret, size);
+  return {.secret = secret, .secret_size = size};
+}
+
+ByteVector convert_secret(const vuora_session_options& options) {
+  if (options.secret == nullptr && options.secret_size == 0) return {};
+  check_secret(options.secret, options.secret_size);
+  const ByteView bytes = view_data(options.secret, options.secret_size);
   return {bytes.begin(), bytes.end()};
+}
+
+/// A frame's deadline would be wrong with another clock's time.
+Timestamp convert_capture_time(std::int64_t time_ns, Timestamp now) {
+  const Timestamp time = time_ns == 0 ? now : Timestamp{Duration{time_ns}};
+  if (time >= Timestamp{} && time <= now + kFrameDeadline) return time;
+  throw InputError("capture_time_ns must come from vuora_get_time_ns, got " + std::to_string(time_ns));
 }
 
 std::size_t require_stream(std::optional<std::size_t> size) {
@@ -104,10 +140,10 @@ std::size_t require_stream(std::optional<std::size_t> size) {
 
 /// Also opens the state file of `session`.
 EndpointConfig convert_config(vuora_session& session, const vuora_session_config& config, Role role,
-                              const std::optional<SecretArgument>& secret) {
+                              const vuora_session_options& options) {
   EndpointConfig result{.token = convert_token(config.token),
                         .seed = generate_random<std::uint64_t>(),
-                        .broker_secret = convert_secret(secret),
+                        .broker_secret = convert_secret(options),
                         .read_clock_slew = read_clock_slew,
                         .read_suspended_duration = read_suspended_duration};
   if (result.token.claims.role != role) {
@@ -203,15 +239,26 @@ bool read_statistics(vuora_session& session, SessionStatistics& statistics) {
   });
 }
 
-/// `create_endpoint(io, pool, observer, now)` returns the role's session.
+SessionStatistics get_statistics(vuora_session* session) {
+  SessionStatistics statistics;
+  if (read_statistics(*require_pointer(session, "session"), statistics)) return statistics;
+  statistics = session->final_statistics;
+  statistics.state = SessionState::closed;
+  return statistics;
+}
+
+/// `get_options()` may throw. `create_endpoint(options, io, pool, observer, now)` returns the role's session.
 template <typename Observer>
-vuora_status open_session(const auto* config, vuora_session** handle, const auto& create_endpoint) {
+vuora_status open_session(const auto* config, const auto& get_options, vuora_session** handle,
+                          const auto& create_endpoint) {
   const vuora_status status = convert_exceptions([&] {
     are_invariant_checks_enabled = false;  // A library must not abort its application.
     auto owner = std::make_unique<vuora_session>();
     vuora_session* session = *require_pointer(handle, "session") = owner.get();
     const auto save_statistics = [session] { read_statistics(*session, session->final_statistics); };
-    auto observer = std::make_unique<Observer>(*require_pointer(config, "config"), save_statistics);
+    require_pointer(config, "config");
+    const vuora_session_options session_options = get_options();
+    auto observer = std::make_unique<Observer>(*config, session_options, save_statistics);
     EndpointLoop& loop = session->thread.get_loop();
     ConnectionOptions options;
     // A desktop shares a network with the gateways, whatever proxy its host uses for the Internet.
@@ -219,7 +266,7 @@ vuora_status open_session(const auto* config, vuora_session** handle, const auto
     loop.add_endpoint(
         [&](EndpointIo& io, Timestamp now) {
           session->start_time = now;
-          auto endpoint = create_endpoint(io, loop.get_pool(), *observer, now);
+          auto endpoint = create_endpoint(session_options, io, loop.get_pool(), *observer, now);
           session->endpoint = endpoint.get();
           session->channels = endpoint->get_channels();
           return endpoint;
@@ -237,24 +284,26 @@ vuora_status open_session(const auto* config, vuora_session** handle, const auto
   return status;
 }
 
-vuora_status open_desktop(const vuora_desktop_config* config, const std::optional<SecretArgument>& secret,
-                          vuora_session** session) {
+vuora_status open_desktop(const vuora_desktop_config* config, const auto& get_options, vuora_session** session) {
   return open_session<DesktopCallbackObserver>(
-      config, session, [&](EndpointIo& io, BufferPool& /*pool*/, DesktopObserver& observer, Timestamp now) {
+      config, get_options, session,
+      [&](const vuora_session_options& options, EndpointIo& io, BufferPool& /*pool*/, DesktopObserver& observer,
+          Timestamp now) {
         const EncoderCapabilities encoder{.obeys_targets = !config->ignores_targets,
                                           .supports_reference_recovery = config->supports_reference_recovery};
-        return create_desktop_session(convert_config(**session, config->session, Role::desktop, secret), encoder, io,
+        return create_desktop_session(convert_config(**session, config->session, Role::desktop, options), encoder, io,
                                       observer, now);
       });
 }
 
-vuora_status open_client(const vuora_client_config* config, const std::optional<SecretArgument>& secret,
-                         vuora_session** session) {
-  return open_session<ClientCallbackObserver>(
-      config, session, [&](EndpointIo& io, BufferPool& pool, ClientObserver& observer, Timestamp now) {
-        return create_client_session(convert_config(**session, config->session, Role::client, secret), io, pool,
-                                     observer, now);
-      });
+vuora_status open_client(const vuora_client_config* config, const auto& get_options, vuora_session** session) {
+  return open_session<ClientCallbackObserver>(config, get_options, session,
+                                              [&](const vuora_session_options& options, EndpointIo& io,
+                                                  BufferPool& pool, ClientObserver& observer, Timestamp now) {
+                                                return create_client_session(
+                                                    convert_config(**session, config->session, Role::client, options),
+                                                    io, pool, observer, now);
+                                              });
 }
 
 }  // namespace
@@ -266,21 +315,31 @@ int64_t vuora_get_time_ns() { return get_monotonic_time().time_since_epoch().cou
 const char* vuora_get_last_error() { return last_error.data(); }
 
 vuora_status vuora_open_desktop(const vuora_desktop_config* config, vuora_session** session) {
-  return open_desktop(config, std::nullopt, session);
+  return open_desktop(config, [] { return vuora_session_options{}; }, session);
 }
 
 vuora_status vuora_open_desktop_with_secret(const vuora_desktop_config* config, const void* secret, size_t secret_size,
                                             vuora_session** session) {
-  return open_desktop(config, SecretArgument{secret, secret_size}, session);
+  return open_desktop(config, [&] { return create_secret_options(secret, secret_size); }, session);
 }
 
 vuora_status vuora_open_client(const vuora_client_config* config, vuora_session** session) {
-  return open_client(config, std::nullopt, session);
+  return open_client(config, [] { return vuora_session_options{}; }, session);
 }
 
 vuora_status vuora_open_client_with_secret(const vuora_client_config* config, const void* secret, size_t secret_size,
                                            vuora_session** session) {
-  return open_client(config, SecretArgument{secret, secret_size}, session);
+  return open_client(config, [&] { return create_secret_options(secret, secret_size); }, session);
+}
+
+vuora_status vuora_open_desktop_with_options(const vuora_desktop_config* config, const vuora_session_options* options,
+                                             vuora_session** session) {
+  return open_desktop(config, [&] { return read_options(options); }, session);
+}
+
+vuora_status vuora_open_client_with_options(const vuora_client_config* config, const vuora_session_options* options,
+                                            vuora_session** session) {
+  return open_client(config, [&] { return read_options(options); }, session);
 }
 
 vuora_status vuora_destroy_session(vuora_session* session) {
@@ -295,12 +354,7 @@ vuora_status vuora_destroy_session(vuora_session* session) {
 vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame, uint64_t* index) {
   return call_sender(session, [&](DesktopSession& desktop, Timestamp now) {
     require_pointer(frame, "frame");
-    const Timestamp capture_time = frame->capture_time_ns == 0 ? now : Timestamp{Duration{frame->capture_time_ns}};
-    // A frame's deadline would be wrong with another clock's time.
-    if (capture_time < Timestamp{} || capture_time > now + kFrameDeadline) {
-      throw InputError("capture_time_ns must come from vuora_get_time_ns, got " +
-                       std::to_string(frame->capture_time_ns));
-    }
+    const Timestamp capture_time = convert_capture_time(frame->capture_time_ns, now);
     EncodedFrame encoded_frame{.payload = view_data(frame->data, frame->size),
                                .capture_time = capture_time,
                                .is_keyframe = frame->is_keyframe};
@@ -349,7 +403,42 @@ vuora_status vuora_send_input(vuora_session* session, const void* data, size_t s
 }
 
 vuora_status vuora_send_audio(vuora_session* session, const void* data, size_t size) {
-  return call_sender(session, [&](auto& endpoint, Timestamp now) { endpoint.send_audio(view_data(data, size), now); });
+  return vuora_send_audio_frame(session, data, size, 0);
+}
+
+vuora_status vuora_send_audio_frame(vuora_session* session, const void* data, size_t size, int64_t capture_time_ns) {
+  return call_sender(session, [&](auto& endpoint, Timestamp now) {
+    endpoint.send_audio(view_data(data, size), convert_capture_time(capture_time_ns, now), now);
+  });
+}
+
+vuora_status vuora_set_cursor_shape(vuora_session* session, const void* data, size_t size) {
+  return call_sender(
+      session, [&](DesktopSession& desktop, Timestamp now) { desktop.set_cursor_shape(view_data(data, size), now); });
+}
+
+vuora_status vuora_get_camera_target(vuora_session* session, vuora_camera_target* target) {
+  return call_sender(session, [&](ClientSession& client, Timestamp now) {
+    const CameraTarget source = client.get_camera_target(now);
+    write_sized_struct({.bits_per_second = convert_to_bits_per_second(source.rate),
+                        .keyframe_budget = static_cast<std::size_t>(source.keyframe_budget.count)},
+                       target, "target");
+  });
+}
+
+vuora_status vuora_submit_camera_frame(vuora_session* session, const vuora_frame* frame, uint64_t* index) {
+  return call_sender(session, [&](ClientSession& client, Timestamp now) {
+    if (require_pointer(frame, "frame")->has_reference)
+      throw InputError("a camera frame's has_reference must be false");
+    const FrameIndex frame_index = client.submit_camera_frame(
+        {view_data(frame->data, frame->size), convert_capture_time(frame->capture_time_ns, now), frame->is_keyframe},
+        now);
+    if (index != nullptr) *index = frame_index;
+  });
+}
+
+vuora_status vuora_request_camera_keyframe(vuora_session* session) {
+  return call_sender(session, [](DesktopSession& desktop, Timestamp now) { desktop.request_camera_keyframe(now); });
 }
 
 vuora_status vuora_write_channel(vuora_session* session, uint32_t channel, const void* data, size_t size,
@@ -408,11 +497,7 @@ vuora_status vuora_renew_token(vuora_session* session, const char* token) {
 
 vuora_status vuora_get_statistics(vuora_session* session, vuora_statistics* statistics) {
   return convert_exceptions([&] {
-    SessionStatistics source;
-    if (!read_statistics(*require_pointer(session, "session"), source)) {
-      source = session->final_statistics;
-      source.state = SessionState::closed;
-    }
+    const SessionStatistics source = get_statistics(session);
     *require_pointer(statistics, "statistics") = {
         .state = convert_state(source.state),
         .gateway_id = source.gateway_id,
@@ -424,5 +509,21 @@ vuora_status vuora_get_statistics(vuora_session* session, vuora_statistics* stat
         .frame_count = source.frame_count,
         .frame_bytes = static_cast<std::uint64_t>(source.frame_bytes.count)};
     for (const std::uint64_t count : source.lost_frame_counts.values) statistics->lost_frame_count += count;
+  });
+}
+
+vuora_status vuora_get_link_statistics(vuora_session* session, vuora_link_statistics* statistics) {
+  return convert_exceptions([&] {
+    const SessionStatistics source = get_statistics(session);
+    write_sized_struct({.round_trip_ns = source.link.round_trip.count(),
+                        .loss_fraction = source.link.loss_fraction,
+                        .bottleneck = convert_name(get_enum_name(source.link.bottleneck)),
+                        .incoming_audio_count = source.received_audio.received_count,
+                        .incoming_audio_lost_count = source.received_audio.lost_count,
+                        .incoming_audio_jitter_ns = Duration{source.received_audio.jitter_us * 1us}.count(),
+                        .outgoing_audio_count = source.sent_audio.received_count,
+                        .outgoing_audio_lost_count = source.sent_audio.lost_count,
+                        .outgoing_audio_jitter_ns = Duration{source.sent_audio.jitter_us * 1us}.count()},
+                       statistics, "statistics");
   });
 }

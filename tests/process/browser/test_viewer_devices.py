@@ -12,7 +12,6 @@ from color_desktop import BLUE
 from lab import wait_until
 
 CLIPBOARD_CHANNEL = 0
-CURSOR_SHAPE_CHANNEL = 1
 SAMPLE_RATE = 48_000
 PACKET_SAMPLE_COUNT = 960
 OPUS_APPLICATION_AUDIO = 2049
@@ -52,9 +51,9 @@ def decode_peak(packets):
 
 def test_cursor_has_the_shape_and_position_that_the_desktop_sends(session, browser):
     desktop = session.show_desktop()
-    oversized_message = struct.pack(">I", 1_500_000) + bytes(1_500_000)
     shape = struct.pack(">4H", 32, 32, 4, 6) + bytes([*BLUE, 255]) * 32 * 32
-    desktop.write_channel(CURSOR_SHAPE_CHANNEL, oversized_message + prefix_size(b"short") + prefix_size(shape))
+    for data in (b"short", shape):
+        assert desktop.call_function("set_cursor_shape", data, ctypes.c_size_t(len(data))) == 0
     wait_until(lambda: ") 4 6, default" in browser.run_script("return picture.style.cursor"))
     desktop.send_bytes("cursor", struct.pack(">ii", 100, 50))
     browser.wait_for_color(BLUE, 2 * 100 - 4, 2 * 50 - 6)
@@ -64,6 +63,7 @@ def test_clipboard_travels_both_ways_and_precedes_the_paste_key(session, browser
     desktop = session.show_desktop()
     permissions = {"permissions": ["clipboardReadWrite", "clipboardSanitizedWrite"]}
     browser.driver.execute_cdp_cmd("Browser.grantPermissions", permissions)
+    desktop.write_channel(CLIPBOARD_CHANNEL, prefix_size(bytes(1_500_000)))  # Too large, so the viewer skips it.
     desktop_text = "<b>Größe</b> 😀\n" * 50_000
     desktop.write_channel(CLIPBOARD_CHANNEL, prefix_size(desktop_text.encode()))
     wait_until(lambda: browser.run_script("return navigator.clipboard.readText()") == desktop_text)

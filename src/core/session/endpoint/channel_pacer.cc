@@ -26,10 +26,19 @@ constexpr Duration kMaxSegmentRoundTrip = 1s;
 constexpr Duration kMaxTargetDelay = kFrameDeadline;
 // A transfer after a longer pause starts with slow start.
 constexpr Duration kSegmentRateLifetime = 1s;
+// The rate overshoots the capacity by two rounds of growth, and input waits behind the queue that results.
+constexpr double kMaxCameraRateGrowth = 0.03;
 
 }  // namespace
 
 Duration ChannelPacer::get_round_trip() const { return std::min(round_trip_, kMaxSegmentRoundTrip); }
+
+double ChannelPacer::estimate_segment_rate() const {
+  constexpr Duration kMinAcknowledgmentDelay = 10ms;
+  if (!slow_start_window_) return segment_rate_;
+  return std::min(*slow_start_window_ / to_seconds(std::max(get_round_trip(), kMinAcknowledgmentDelay)),
+                  kMaxSegmentRate);
+}
 
 bool ChannelPacer::is_window_open(std::size_t in_flight_count) const {
   const double window = (segment_rate_ * to_seconds(round_trip_ - queue_delay_ + kAcknowledgmentSlack)) +
@@ -61,6 +70,7 @@ void ChannelPacer::record_acknowledgment(const ClockOffset::Sample& sample, std:
   round_trip_ = std::max<Duration>(now - sample.local_send_time, 1us);
   queue_delay_ = std::min(path_delay_.get_outbound_queue_delay(), round_trip_);
   round_.min_queue_delay = std::min(round_.min_queue_delay, queue_delay_);
+  round_.max_queue_delay = std::max(round_.max_queue_delay, queue_delay_);
   round_.acknowledged_count += static_cast<double>(acknowledged_count);
   round_.lost_count += static_cast<double>(lost_count);
   const bool is_round_complete =
@@ -89,7 +99,8 @@ void ChannelPacer::record_acknowledgment(const ClockOffset::Sample& sample, std:
       delayed_sample_count_ = 0;
     }
     if (delayed_sample_count_ >= profile_.slow_start_sample_count ||
-        (is_round_complete && compute_loss_decrease() > kMaxSegmentRateGrowth)) {
+        (is_round_complete && compute_loss_decrease() > kMaxSegmentRateGrowth) ||
+        (round_.has_bursts() && queue_delay_ > max_delay)) {
       slow_start_window_.reset();
       const double mean_rate = static_cast<double>(in_flight_count) / to_seconds(round_trip_);
       previous_rate_ = segment_rate_ = std::clamp(std::max(delivery_rate, mean_rate), kMinSegmentRate, kMaxSegmentRate);
@@ -107,19 +118,20 @@ void ChannelPacer::update_rate(const Round& next_round) {
   const double receive_duration_s =
       to_seconds(std::max(next_round.receive_time - round_.receive_time, kMinRoundDuration / 2));
   const double delivery_rate = (round_.acknowledged_count + round_.lost_count) / receive_duration_s;
-  const Duration target_delay = compute_target_delay(segment_rate_);
+  const Duration target_delay = round_.has_camera_data ? profile_.target_delay : compute_target_delay(segment_rate_);
+  const double max_growth = round_.has_camera_data ? kMaxCameraRateGrowth : kMaxSegmentRateGrowth;
   // A change of the rate affects the acknowledgments two rounds later, so a faster correction would oscillate.
   const double round_duration_s = to_seconds(std::max(round_trip_, kMinRoundDuration));
-  const double correction = to_seconds(target_delay - round_.min_queue_delay) / (4 * round_duration_s);
+  const double correction = to_seconds(target_delay - round_.get_queue_delay()) / (4 * round_duration_s);
   const double measured_rate = std::exchange(previous_rate_, segment_rate_);
   const bool is_rate_limited = delivery_rate > segment_rate_ / 2;
-  if (correction < 0 || (is_rate_limited && round_.min_queue_delay > target_delay / 4)) {
+  if (correction < 0 || (is_rate_limited && round_.get_queue_delay() > target_delay / 4)) {
     // A bottleneck with a queue stretches the round by the ratio of the rate to its capacity.
     segment_rate_ =
-        measured_rate * std::clamp((send_duration_s / receive_duration_s) + correction, 0.5, 1 + kMaxSegmentRateGrowth);
+        measured_rate * std::clamp((send_duration_s / receive_duration_s) + correction, 0.5, 1 + max_growth);
     growth_fraction_ = 0;
   } else if (is_rate_limited) {
-    growth_fraction_ = std::min(std::max(2 * growth_fraction_, correction), kMaxSegmentRateGrowth);
+    growth_fraction_ = std::min(std::max(2 * growth_fraction_, correction), max_growth);
     segment_rate_ *= 1 + growth_fraction_;
   }
   // Loss may be random, so it never lowers the rate below that of TCP Reno, whose window is 1.22 / sqrt(loss fraction).
@@ -130,7 +142,9 @@ void ChannelPacer::update_rate(const Round& next_round) {
 }
 
 double ChannelPacer::compute_loss_decrease() const {
-  return std::min(profile_.loss_gain * round_.lost_count / (round_.acknowledged_count + round_.lost_count), 0.5);
+  // A camera's rate grows more slowly, so the same gain would let 2% of random loss stop it.
+  const double gain = round_.has_camera_data ? profile_.loss_gain / 3 : profile_.loss_gain;
+  return std::min(gain * round_.lost_count / (round_.acknowledged_count + round_.lost_count), 0.5);
 }
 
 Duration ChannelPacer::compute_target_delay(double segment_rate) const {

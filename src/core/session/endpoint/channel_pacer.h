@@ -44,8 +44,14 @@ class ChannelPacer {
   [[nodiscard]] bool is_window_open(std::size_t in_flight_count) const;
   /// Records a segment that joins `in_flight_count` others, and returns the pacing interval until the next one.
   [[nodiscard]] Duration record_send(std::size_t in_flight_count, Timestamp now);
+  /// A segment holds camera data. A camera runs for as long as the user types, so its queue must be shorter.
+  void record_camera_segment() { round_.has_camera_data = true; }
+  /// The sender has run out of data. For a camera, a rate over the capacity then shows only at each frame's end.
+  void record_pause() { round_.has_pause = true; }
   /// Returns the newest round trip, including the receiver's delay, up to a bound.
   [[nodiscard]] Duration get_round_trip() const;
+  /// Returns the segments per second that a backlog would leave at. It is positive.
+  [[nodiscard]] double estimate_segment_rate() const;
 
  private:
   struct Round {
@@ -53,8 +59,14 @@ class ChannelPacer {
     Timestamp send_time;     // Of the last segment before the round.
     Timestamp receive_time;  // Of the same, on the receiver's clock.
     Duration min_queue_delay = Duration::max();
+    Duration max_queue_delay{};
+    bool has_camera_data = false;
+    bool has_pause = false;
     double acknowledged_count = 0;
     double lost_count = 0;
+
+    [[nodiscard]] bool has_bursts() const { return has_camera_data && has_pause; }
+    [[nodiscard]] Duration get_queue_delay() const { return has_bursts() ? max_queue_delay : min_queue_delay; }
   };
 
   void update_rate(const Round& next_round);

@@ -10,7 +10,7 @@ constexpr Duration kSegmentAcknowledgmentInterval = 10ms;
 
 ChannelSet ChannelReceiver::handle_segment(const ChannelSegment& segment, Timestamp now) {
   ChannelSet readable_channels;
-  if (segment.channel >= kChannelCount || segment.index >= next_index_ + kMaxUnorderedSegmentCount) return {};
+  if (segment.channel >= kTotalChannelCount || segment.index >= next_index_ + kMaxUnorderedSegmentCount) return {};
   echoed_send_time_ = segment.send_time;
   receive_time_ = now;
   schedule_acknowledgment(now);

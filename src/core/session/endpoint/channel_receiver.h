@@ -13,7 +13,7 @@ inline constexpr std::size_t kChannelBufferSize = 2 << 20;
 /// A sender stays less than this many segments ahead of the oldest one that is unacknowledged.
 inline constexpr std::size_t kMaxUnorderedSegmentCount = 2'048;
 
-using ChannelSet = std::bitset<kChannelCount>;
+using ChannelSet = std::bitset<kTotalChannelCount>;
 
 /// Puts the segments of all reliable channels in order, and keeps their bytes until the application reads them.
 class ChannelReceiver {

@@ -34,6 +34,17 @@ std::size_t ChannelSender::get_unacknowledged_size(ChannelNumber channel) const 
   return stream.unsent_bytes.size() + stream.sent_size - stream.acknowledged_size;
 }
 
+PayloadBytes ChannelSender::get_unsent_size(ChannelNumber channel) const {
+  const auto entry = streams_.find(channel);
+  return {entry != streams_.end() ? std::ssize(entry->second.unsent_bytes) : 0};
+}
+
+PayloadRate ChannelSender::estimate_rate(ChannelNumber channel) const {
+  const auto other_count = std::ranges::count_if(
+      streams_, [&](const auto& entry) { return entry.first != channel && entry.second.get_sendable_size() > 0; });
+  return {pacer_.estimate_segment_rate() * ChannelSegment::kMaxDataSize / static_cast<double>(other_count + 1)};
+}
+
 void ChannelSender::handle_acknowledgment(const ChannelAcknowledgment& acknowledgment, Timestamp now) {
   const ClockOffset::Sample sample{acknowledgment.echoed_send_time, acknowledgment.receive_time,
                                    acknowledgment.receive_time + acknowledgment.hold_time, now};
@@ -96,6 +107,7 @@ std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
   const bool may_send = is_probe || pacer_.is_window_open(in_flight_.size());
   if (!may_send || (queued_indexes_.empty() && !create_segment())) {
     poll_time_ = kNever;
+    if (may_send) pacer_.record_pause();
     if (find_blocked_channel() && retransmission_time_ == kNever) start_retransmission_timer(now);
     return std::nullopt;
   }
@@ -109,6 +121,7 @@ std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
   in_flight_.push_back({index, now, in_flight_.size() + 1});
   if (retransmission_time_ == kNever) start_retransmission_timer(now);
   const Segment& segment = segments_[index - base_index_];
+  if (segment.channel == camera_channel_) pacer_.record_camera_segment();
   return ChannelSegment{index, now, segment.channel, segment.data};
 }
 
@@ -132,8 +145,8 @@ std::optional<ChannelNumber> ChannelSender::find_blocked_channel() const {
 
 bool ChannelSender::create_segment() {
   if (segments_.size() >= kMaxUnorderedSegmentCount) return false;
-  for (ChannelNumber step = 1; step <= kChannelCount; ++step) {
-    const auto entry = streams_.find((last_channel_ + step) % kChannelCount);
+  for (ChannelNumber step = 1; step <= kTotalChannelCount; ++step) {
+    const auto entry = streams_.find((last_channel_ + step) % kTotalChannelCount);
     if (entry == streams_.end() || entry->second.get_sendable_size() == 0) continue;
     auto& [channel, stream] = *entry;
     const auto end = stream.unsent_bytes.begin() + static_cast<std::ptrdiff_t>(stream.get_sendable_size());

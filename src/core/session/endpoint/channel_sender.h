@@ -19,6 +19,11 @@ class ChannelSender {
   /// Returns how many leading bytes of `data` fit the kChannelBufferSize that may be unacknowledged.
   [[nodiscard]] std::size_t write_bytes(ChannelNumber channel, ByteView data, Timestamp now);
   [[nodiscard]] std::size_t get_unacknowledged_size(ChannelNumber channel) const;
+  [[nodiscard]] PayloadBytes get_unsent_size(ChannelNumber channel) const;
+  /// Returns the rate at which `channel` could send now, in turns with the others that have unsent bytes.
+  [[nodiscard]] PayloadRate estimate_rate(ChannelNumber channel) const;
+  /// See ChannelPacer::record_camera_segment.
+  void set_camera_channel(ChannelNumber channel) { camera_channel_ = channel; }
   [[nodiscard]] bool is_used(ChannelNumber channel) const { return streams_.contains(channel); }
 
   void handle_acknowledgment(const ChannelAcknowledgment& acknowledgment, Timestamp now);
@@ -65,6 +70,7 @@ class ChannelSender {
   ChannelPacer pacer_;
   std::map<ChannelNumber, Stream> streams_;
   ChannelNumber last_channel_ = 0;
+  std::optional<ChannelNumber> camera_channel_;
   std::deque<Segment> segments_;
   std::uint64_t base_index_ = 0;            // Of segments_.front().
   std::set<std::uint64_t> queued_indexes_;  // Of the segments that are lost or not yet sent.

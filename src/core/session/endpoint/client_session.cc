@@ -1,9 +1,12 @@
 #include "core/session/endpoint/client_session.h"
 
+#include "core/session/endpoint/camera_sender.h"
+#include "core/session/endpoint/cursor_shapes.h"
 #include "core/session/endpoint/desktop_search.h"
 #include "core/session/endpoint/frame_sequencer.h"
 #include "core/session/endpoint/input_sender.h"
 #include "core/session/endpoint/interruption_log.h"
+#include "core/session/endpoint/link_monitor.h"
 #include "core/session/endpoint/link_state_store.h"
 #include "core/session/endpoint/picture_monitor.h"
 #include "core/session/endpoint/session_base.h"
@@ -88,8 +91,17 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (primary_ != nullptr) send_status(*primary_, now);
   }
 
+  [[nodiscard]] CameraTarget get_camera_target(Timestamp now) override {
+    return camera_.compute_target(get_camera_round_trip(), now);
+  }
+
+  FrameIndex submit_camera_frame(const CameraFrame& frame, Timestamp now) override {
+    return camera_.submit_frame(frame, get_camera_round_trip(), now);
+  }
+
   [[nodiscard]] SessionStatistics get_statistics() const override {
-    SessionStatistics statistics = add_connection_statistics(picture_.get_statistics());
+    SessionStatistics statistics = add_audio_statistics(add_connection_statistics(picture_.get_statistics()));
+    if (primary_ != nullptr) statistics.link = link_.get_statistics();
     statistics.is_tunnelled = primary_ != nullptr && primary_->is_tunnelled();
     return statistics;
   }
@@ -131,6 +143,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (is_new_desktop && had_desktop) {
       reset_peer_state(now);
       cursor_index_.reset();
+      camera_.require_keyframe();
     }
     // A predecessor's delayed state may have displaced this one before the activation.
     if (const std::optional<DesktopState> state = primary_->get_desktop_state();
@@ -150,6 +163,23 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     }
   }
 
+  void handle_media_record(const MediaRecord& record, Timestamp now) override {
+    if (std::holds_alternative<CameraKeyframeRequest>(record)) camera_.require_keyframe();
+    if (const auto* shape = std::get_if<CursorShapeRecord>(&record)) {
+      observer_.handle_cursor_shape(cursor_shapes_.accept_record(*shape), now);
+    }
+  }
+
+  [[nodiscard]] Timestamp convert_send_time(Timestamp now) const override { return now; }
+  [[nodiscard]] Duration measure_audio_age(Timestamp capture_time, Timestamp now) const override {
+    return measure_frame_age(capture_time, now).total;
+  }
+
+  [[nodiscard]] std::optional<Duration> get_camera_round_trip() const {
+    return can_seal() && is_sender_confirmed_ ? std::optional(primary_->get_clock().get_min_round_trip())
+                                              : std::nullopt;
+  }
+
   /// A desktop's stream ids increase, and a datagram may overtake an earlier announcement.
   void adopt_input_stream(std::uint64_t desktop_id, InputStreamId stream_id, Timestamp now) {
     const bool is_same_desktop = std::exchange(input_desktop_id_, desktop_id) == desktop_id;
@@ -160,8 +190,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   void handle_client_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time,
                           Timestamp now) {
     const ReceiveCounters& counters = connection.update_counters().counters;
-    connection.set_delivery_counts({static_cast<std::uint32_t>(counters.covered.datagram_count),
-                                    static_cast<std::uint32_t>(counters.received.datagram_count)});
+    const DeliveryCounts counts{static_cast<std::uint32_t>(counters.covered.datagram_count),
+                                static_cast<std::uint32_t>(counters.received.datagram_count)};
+    connection.set_delivery_counts(counts);
     const bool was_silent = connection.get_echoes().has_echoed() && connection.get_echoes().is_silent();
     const bool was_stalled = connection.needs_new_stream(now);
     if (search_.handle_echo(connection, echo, arrival_time, now)) {
@@ -170,6 +201,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       link_store_.save_state(connections_.get_link_state(), now);
       if (echo.network_queue) connection.add_network_queue(*echo.network_queue);
       if (&connection == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
+      if (&connection == primary_) link_.record_echo(echo, counts, arrival_time);
     }
     if (echo.epoch != 0 && connection.get_epoch() == 0 && connection.is_established() &&
         !refuse_replaced_desktop(connection)) {
@@ -205,6 +237,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     primary_ = &connection;
     epoch_ = echo.epoch;
     noticed_end_index_ = 0;
+    link_ = {};
     sequencer_.start_epoch(echo.first_frame_index);
     interruption_end_index_ = echo.first_frame_index;
     poll_interruption_report();
@@ -464,8 +497,17 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   const ClientRecord& update_record(ClientSideConnection& connection, Timestamp now) {
     ClientRecord& record = connection.update_record(now);
-    if (&connection == primary_ || (primary_ == nullptr && is_closing())) picture_.flush_counts(record, now);
+    if (&connection == primary_ || (primary_ == nullptr && is_closing())) {
+      picture_.flush_counts(record, now);
+      flush_audio_counts(record);
+    }
     return record;
+  }
+
+  void flush_audio_counts(ClientRecord& record) {
+    const SessionStatistics counts = add_audio_statistics({});
+    record.downstream_audio.value.add_difference(counts.received_audio, std::exchange(flushed_received_audio_, counts.received_audio));
+    record.upstream_audio.value.add_difference(counts.sent_audio, std::exchange(flushed_sent_audio_, counts.sent_audio));
   }
 
   void retire_connection(ClientSideConnection& connection, Timestamp now) override {
@@ -585,6 +627,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   BufferPool& pool_;
   FrameSequencer sequencer_;
   PictureMonitor picture_;
+  LinkMonitor link_;
+  AudioCounters flushed_received_audio_;  // What the ledger records have counted.
+  AudioCounters flushed_sent_audio_;
+  CursorShapeReceiver cursor_shapes_;
+  CameraSender camera_{get_media_channel()};
   std::optional<FrameRate> max_frame_rate_;
   InterruptionLog interruptions_;
   std::optional<FrameIndex> interruption_end_index_;  // The epoch's first index, until the desktop has had its report.

@@ -8,13 +8,17 @@ namespace vuora {
 
 class ReliableChannels;
 
-struct FrameOutcome {
-  FrameIndex index = 0;
-  std::optional<LossReason> loss_reason;  // Unset if the frame is to be shown.
-  ByteView payload;                       // For the decoder. A lost frame has one only if it is `late`: decode only.
+/// Unless it is a keyframe, the frame is predicted from the previous one.
+struct CameraFrame {
+  ByteView payload;
+  Timestamp capture_time;
   bool is_keyframe = false;
-  Duration age{};  // Since capture, if there is a payload.
-  GatewayId gateway_id = 0;
+};
+
+/// What the camera's encoder should make of its next picture.
+struct CameraTarget {
+  PayloadRate rate;              // If 0, it skips the picture.
+  PayloadBytes keyframe_budget;  // Unless 0, it makes a keyframe of at most this size.
 };
 
 class ClientObserver : public EndpointObserver {
@@ -23,6 +27,8 @@ class ClientObserver : public EndpointObserver {
   virtual void handle_frame_outcome(const FrameOutcome& outcome, Timestamp now) = 0;
   /// Never called with an older update after a newer one.
   virtual void handle_cursor(ByteView payload, Timestamp now) = 0;
+  /// Called with the desktop's newest shape. A shape that a newer one replaced soon may be omitted.
+  virtual void handle_cursor_shape(ByteView /*shape*/, Timestamp /*now*/) {}
   /// These input events may or may not have been applied, and are never replayed.
   virtual void handle_input_unconfirmed(std::uint64_t first_index, std::uint64_t event_count, Timestamp now) = 0;
 };
@@ -39,7 +45,12 @@ class ClientSession : public Endpoint {
   virtual void set_max_frame_rate(FrameRate frame_rate) = 0;
   /// States whether the application displays `late` frames that are decodable, which then need no replacement.
   virtual void set_late_frame_display(bool is_enabled) = 0;
-  virtual void send_audio(ByteView payload, Timestamp now) = 0;
+  /// Throws InputError over kMaxApplicationMessageSize.
+  virtual void send_audio(ByteView payload, Timestamp capture_time, Timestamp now) = 0;
+  void send_audio(ByteView payload, Timestamp now) { send_audio(payload, now, now); }
+  [[nodiscard]] virtual CameraTarget get_camera_target(Timestamp now) = 0;
+  /// Returns the frame's index. The desktop gets its outcome. Throws InputError for an empty or oversized payload.
+  virtual FrameIndex submit_camera_frame(const CameraFrame& frame, Timestamp now) = 0;
   /// The channels may outlive the session, so that their last bytes can be read.
   [[nodiscard]] virtual const std::shared_ptr<ReliableChannels>& get_channels() const = 0;
   virtual void renew_token(const Token& token, Duration token_age, Timestamp now) = 0;

@@ -90,7 +90,7 @@ void ClientSideConnection::set_epoch(Epoch epoch) {
 }
 
 void ClientSideConnection::record_gateway_health(const ClientEcho& echo) {
-  is_degraded_ = echo.is_degraded;
+  is_degraded_ = echo.condition.is_degraded;
   requested_plan_ = echo.comparison_plan;
   losses_.record_echo(echo, probe_schedule_.has_value());
 }
@@ -103,6 +103,7 @@ void ClientSideConnection::confirm_upstream_delivery(const ClientEcho& echo, Tim
 
 void ClientSideConnection::set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now) {
   is_desktop_attached_ = is_attached;
+  if (unanswered_time >= kMinBackoffCut && !is_tunnelled()) backoff_ = {now - unanswered_time, now + unanswered_time};
   if (is_attached) {
     cut_time_.reset();
   } else if (!cut_time_ && unanswered_time >= kMinBackoffCut && !is_tunnelled()) {
@@ -111,6 +112,8 @@ void ClientSideConnection::set_desktop_attached(bool is_attached, Duration unans
 }
 
 Duration ClientSideConnection::get_stall_duration(Timestamp now) const {
+  // The desktop's old stream may have outlived the cut for a moment, and so have shown it as attached.
+  if (!cut_time_ && now < backoff_.end_time && get_echoes().is_silent()) return now - backoff_.start_time;
   return cut_time_ ? now - *cut_time_ : get_echoes().get_unanswered_time();
 }
 

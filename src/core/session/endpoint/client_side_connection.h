@@ -124,6 +124,12 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   void send_stream_record() { send_record(ClientToGateway{record_}); }
 
  private:
+  /// From the start of a cut until TCP has surely retransmitted what it could not deliver then.
+  struct Backoff {
+    Timestamp start_time;
+    Timestamp end_time = Timestamp::min();
+  };
+
   void handle_frame_body(PooledBuffer body, Timestamp now) override;
   void handle_messages(ByteView encoded_messages, Timestamp arrival_time, Timestamp now) override;
   void send_datagram(ByteView datagram, bool is_tunnelled) override;
@@ -151,6 +157,7 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   std::optional<DesktopStartTimes> desktop_start_;
   std::optional<DesktopState> desktop_state_;
   std::optional<Timestamp> cut_time_;  // The start of a silence after which no echo has shown a desktop.
+  Backoff backoff_;
   std::uint64_t next_cursor_index_ = 0;
   std::optional<Traffic> final_sent_;
   std::optional<Timestamp> overflow_time_;

@@ -3,6 +3,7 @@
 #include "core/base/token_bucket.h"
 #include "core/protocol/monitors.h"
 #include "core/session/endpoint/carried_path.h"
+#include "core/session/endpoint/cursor_shapes.h"
 #include "core/session/endpoint/epoch_controller.h"
 #include "core/session/endpoint/frame_sender.h"
 #include "core/session/endpoint/input_receiver.h"
@@ -63,8 +64,17 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     if (now >= cursor_send_time_) send_newest_cursor(now);
   }
 
+  void set_cursor_shape(ByteView shape, Timestamp now) override {
+    cursor_shapes_.set_shape(shape);
+    write_media_records(now);
+  }
+
+  void request_camera_keyframe(Timestamp now) override {
+    if (std::exchange(has_camera_reference_, false)) get_media_channel().write_record(CameraKeyframeRequest{}, now);
+  }
+
   [[nodiscard]] SessionStatistics get_statistics() const override {
-    SessionStatistics statistics = add_connection_statistics(frames_.get_statistics());
+    SessionStatistics statistics = add_audio_statistics(add_connection_statistics(frames_.get_statistics()));
     statistics.rate_target = rate_target_;
     statistics.frame_rate_target = frame_rate_target_;
     return statistics;
@@ -145,6 +155,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     send_sealed_message(PeerChannel::reliable, KeyConfirmation{}, now);
     restart_channels({}, now);
     send_newest_cursor(now);
+    write_media_records(now);
     release_deferred_grant(now);
   }
 
@@ -217,6 +228,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     frames_.handle_client_change(now);
     if (get_cipher().get_selected_id()) reset_peer_state(now);
     get_cipher().retire_peer();
+    cursor_shapes_.reset_receiver();
+    has_camera_reference_ = false;
     input_.reset_stream(now);
   }
 
@@ -226,6 +239,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       primary_->send_peer_message(PeerChannel::reliable, client.path);
     }
     frames_.handle_client_status(client);
+    client_round_trip_ = client.round_trip.to_duration();
     if (primary_->reaches_peer()) input_.record_contact(update_time - client.silence, now);
     if (end_time_) {
       const Duration contact_delay = update_time - client.silence - client.round_trip.to_duration() - *end_time_;
@@ -280,6 +294,41 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   void handle_role_content(const SealedContent& content, Timestamp now) override {
     if (const auto* batch = std::get_if<InputBatch>(&content)) input_.handle_batch(*batch, now);
+  }
+
+  void handle_media_record(const MediaRecord& record, Timestamp now) override {
+    const auto* frame = std::get_if<CameraFrameRecord>(&record);
+    if (frame == nullptr) return;
+    FrameOutcome outcome{.index = frame->index, .loss_reason = frame->loss_reason, .is_keyframe = frame->is_keyframe};
+    has_camera_reference_ = !frame->loss_reason && (frame->is_keyframe || has_camera_reference_);
+    if (has_camera_reference_) {
+      outcome.payload = frame->payload;
+      outcome.age = measure_audio_age(frame->capture_time, now);
+      if (get_transits().compute_delay(frame->capture_time, now) >= kFrameDeadline)
+        outcome.loss_reason = LossReason::late;
+    } else if (!outcome.loss_reason) {
+      outcome.loss_reason = LossReason::reference_lost;
+    }
+    observer_.handle_camera_frame(outcome, now);
+  }
+
+  void write_media_records(Timestamp now) override {
+    if (can_seal()) cursor_shapes_.send_shape(get_media_channel(), now);
+  }
+
+  [[nodiscard]] Timestamp convert_send_time(Timestamp now) const override {
+    return primary_->convert_capture_time(now, now);
+  }
+
+  [[nodiscard]] Duration measure_audio_age(Timestamp capture_time, Timestamp now) const override {
+    return get_transits().compute_delay(capture_time, now) + (client_round_trip_ / 2);
+  }
+
+  /// The rate target excludes audio, which therefore gets at most a third of what limits the session.
+  [[nodiscard]] std::optional<AudioLimits> get_audio_limits() const override {
+    return AudioLimits{.max_rate = {rate_target_.bytes_per_second / 2},
+                       .loss_per_million = path_.get_estimate().loss_per_million,
+                       .is_gateway_busy = cursor_batch_delay_ > 0ns};
   }
 
   void handle_client_end(const ClientEnd& end) {
@@ -462,6 +511,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   Timestamp keyframe_capture_time_ = Timestamp::min();
   PayloadRate rate_target_;
   FrameRate frame_rate_target_ = 0;
+  Duration client_round_trip_{};
+  bool has_camera_reference_ = false;  // The application has decoded the previous camera frame.
+  CursorShapeSender cursor_shapes_;
   ByteVector cursor_;
   std::uint64_t cursor_count_ = 0;
   Duration cursor_batch_delay_{};

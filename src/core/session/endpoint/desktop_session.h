@@ -18,6 +18,8 @@ class DesktopObserver : public EndpointObserver {
   virtual void handle_input(ByteView payload, Timestamp now) = 0;
   /// The client restarted or was silent for 5 s. The application releases every held key and button.
   virtual void handle_input_reset(Timestamp now) = 0;
+  /// Called once for each of a client's camera frames, in order. A new client's indexes start again.
+  virtual void handle_camera_frame(const FrameOutcome& /*outcome*/, Timestamp /*now*/) {}
 };
 
 struct EncodedFrame {
@@ -39,7 +41,13 @@ class DesktopSession : public Endpoint {
 
   /// The newest update is delivered, also across a failover. Throws InputError over kMaxApplicationMessageSize.
   virtual void send_cursor(ByteView payload, Timestamp now) = 0;
-  virtual void send_audio(ByteView payload, Timestamp now) = 0;
+  /// The newest shape is delivered, also to a later client. Throws InputError over kMaxCursorShapeSize.
+  virtual void set_cursor_shape(ByteView shape, Timestamp now) = 0;
+  /// The camera's decoder has lost its state. Frames are lost as `reference_lost` until a keyframe arrives.
+  virtual void request_camera_keyframe(Timestamp now) = 0;
+  /// Throws InputError over kMaxApplicationMessageSize.
+  virtual void send_audio(ByteView payload, Timestamp capture_time, Timestamp now) = 0;
+  void send_audio(ByteView payload, Timestamp now) { send_audio(payload, now, now); }
   /// The channels may outlive the session, so that their last bytes can be read.
   [[nodiscard]] virtual const std::shared_ptr<ReliableChannels>& get_channels() const = 0;
   virtual void renew_token(const Token& token, Duration token_age, Timestamp now) = 0;

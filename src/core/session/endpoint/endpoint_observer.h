@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/protocol/admission.h"
+#include "core/protocol/audio_counters.h"
 #include "core/protocol/token.h"
 #include "core/session/endpoint/record_store.h"
 
@@ -81,6 +82,13 @@ struct SessionEvent {
   bool operator==(const SessionEvent&) const = default;
 };
 
+/// A client's current view of its link to the primary. It is zero while there is none.
+struct LinkStatistics {
+  Duration round_trip{};                                    // With queues.
+  double loss_fraction = 0;                                 // Of the downstream datagrams, before repair.
+  Bottleneck bottleneck = Bottleneck::none;
+};
+
 /// Counters are cumulative since the session object was created.
 struct SessionStatistics {
   SessionState state = SessionState::connecting;
@@ -94,6 +102,26 @@ struct SessionStatistics {
   std::uint64_t frame_count = 0;    // Submitted by a desktop, or shown by a client.
   PayloadBytes frame_bytes;         // Of those frames.
   EnumArray<LossReason, std::uint64_t> lost_frame_counts;
+  LinkStatistics link;  // Client only.
+  AudioCounters received_audio;
+  AudioCounters sent_audio;  // As the other end has reported it.
+};
+
+/// Of a desktop's frame at the client, or of a camera frame at the desktop.
+struct FrameOutcome {
+  FrameIndex index = 0;
+  std::optional<LossReason> loss_reason;  // Unset if the frame is to be shown.
+  ByteView payload;                       // For the decoder. A lost frame has one only if it is `late`: decode only.
+  bool is_keyframe = false;
+  Duration age{};  // Since capture, if there is a payload.
+  GatewayId gateway_id = 0;
+  std::optional<MonitorId> monitor_id;  // As in LossNotice for a frame that did not arrive.
+};
+
+struct AudioFrame {
+  std::uint64_t index = 0;
+  ByteView payload;
+  Duration age{};  // Since capture, measured as FrameOutcome::age is in the same direction.
 };
 
 /// Callbacks of both roles. They may call the session's submit, send, renew, get and close methods.
@@ -104,8 +132,8 @@ class EndpointObserver {
   virtual void handle_session_event(const SessionEvent& event, Timestamp now) = 0;
   /// Half of the token's lifetime has passed. Repeats until the application calls renew_token.
   virtual void handle_token_expiring(Timestamp now) = 0;
-  /// Audio is unreliable and never duplicated. A gap in `index` is a loss.
-  virtual void handle_audio(std::uint64_t index, ByteView payload, Timestamp now) = 0;
+  /// Called in index order, and never twice for a frame. A gap in the indexes is a loss.
+  virtual void handle_audio(const AudioFrame& frame, Timestamp now) = 0;
   /// Bytes of a reliable channel have arrived or were acknowledged, or the channel was reset.
   virtual void handle_channel_change(std::uint32_t /*channel*/, Timestamp /*now*/) {}
 };

@@ -45,13 +45,13 @@ void ReliableChannels::handle_segment(const ChannelSegment& segment, Timestamp n
 }
 
 void ReliableChannels::handle_acknowledgment(const ChannelAcknowledgment& acknowledgment, Timestamp now) {
-  std::array<std::size_t, kChannelCount> previous_sizes{};
-  for (ChannelNumber channel = 0; channel < kChannelCount; ++channel) {
+  std::array<std::size_t, kTotalChannelCount> previous_sizes{};
+  for (ChannelNumber channel = 0; channel < kTotalChannelCount; ++channel) {
     previous_sizes[channel] = sender_.get_unacknowledged_size(channel);
   }
   change_time_ = now;
   sender_.handle_acknowledgment(acknowledgment, now);
-  for (ChannelNumber channel = 0; channel < kChannelCount; ++channel) {
+  for (ChannelNumber channel = 0; channel < kTotalChannelCount; ++channel) {
     if (sender_.get_unacknowledged_size(channel) < previous_sizes[channel]) changed_channels_.set(channel);
   }
 }

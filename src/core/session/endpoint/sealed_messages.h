@@ -2,6 +2,7 @@
 
 // The end-to-end messages that no gateway can read. Each is the plaintext of one SealedMessage.
 
+#include "core/protocol/audio_counters.h"
 #include "core/session/endpoint/placement_messages.h"
 
 namespace vuora {
@@ -25,17 +26,51 @@ struct InputAcknowledgment {
   std::uint64_t next_index = 0;
 };
 
-/// Sent once. The receiver drops it if a newer one has arrived.
-struct AudioMessage {
-  std::uint64_t index = 0;
-  ByteView payload;
+/// Consecutive audio frames. The receiver drops those that are older than one that it has delivered.
+struct AudioPacket {
+  struct Frame {
+    std::uint32_t age_us = 0;  // From its capture to `send_time`.
+    ByteView payload;
+  };
+
+  std::uint64_t sequence = 0;
+  Timestamp send_time;  // On the client's clock, or from a desktop as FrameDescriptor::capture_time.
+  std::uint64_t first_index = 0;
+  bool is_repair = false;  // The last frame is a copy, as all others are.
+  std::vector<Frame> frames;
+};
+
+/// The counts wrap, and omit outages.
+struct AudioPacketCounts {
+  std::uint32_t received_count = 0;
+  std::uint32_t lost_count = 0;
+  std::uint32_t burst_count = 0;  // Runs of lost packets.
+};
+
+/// What the desktop knows of the client's link, which steers the redundancy in both directions.
+struct AudioLimits {
+  WireRate max_rate;  // Of one direction's audio, beyond which nothing is repeated.
+  std::uint32_t loss_per_million = 0;
+  bool is_gateway_busy = false;  // It is short of CPU time, which each further packet takes.
+};
+
+/// From the receiver of AudioPacket messages. The counts are cumulative.
+struct AudioReport {
+  AudioPacketCounts packets;
+  AudioCounters frames;
+  ShortDuration queue_delay;          // The lowest since the previous report.
+  std::optional<AudioLimits> limits;  // From a desktop.
 };
 
 /// Sent at the start of each epoch. It tells the client which desktop instance it is connected to.
 struct KeyConfirmation {};
 
 using ChannelNumber = std::uint32_t;
+/// Of the application.
 inline constexpr ChannelNumber kChannelCount = 16;
+/// The library's own channel, which carries MediaRecord values.
+inline constexpr ChannelNumber kMediaChannel = kChannelCount;
+inline constexpr ChannelNumber kTotalChannelCount = kChannelCount + 1;
 
 /// The next bytes of one reliable channel. The segments of all channels share one sequence of indexes.
 struct ChannelSegment {
@@ -54,10 +89,33 @@ struct ChannelAcknowledgment {
   Timestamp echoed_send_time;    // Of the segment that arrived last.
   Timestamp receive_time;        // Of that segment, on the receiver's clock.
   Duration hold_time{};          // From `receive_time` until this message was sent.
-  std::array<std::uint64_t, kChannelCount> read_sizes{};  // The bytes that the application has read from each channel.
+  std::array<std::uint64_t, kTotalChannelCount> read_sizes{};  // The bytes that were read from each channel.
 };
 
-using SealedContent = MessageVariant<KeyConfirmation, AudioMessage, InputBatch, InputAcknowledgment, ChannelSegment,
-                                     ChannelAcknowledgment>;
+using SealedContent = MessageVariant<KeyConfirmation, AudioPacket, InputBatch, InputAcknowledgment, ChannelSegment,
+                                     ChannelAcknowledgment, AudioReport>;
+
+/// RGBA of 128 by 128 pixels, and a header.
+inline constexpr std::size_t kMaxCursorShapeSize = 66'560;
+inline constexpr std::size_t kMaxCameraFrameSize = 1'000'000;
+
+/// Makes the shape in `slot` the current one, after storing `shape` there if that is set.
+struct CursorShapeRecord {
+  std::uint8_t slot = 0;
+  std::optional<ByteView> shape;
+};
+
+/// Unless it is a keyframe, the frame is predicted from the previous one.
+struct CameraFrameRecord {
+  FrameIndex index = 0;
+  Timestamp capture_time;  // On the client's clock.
+  bool is_keyframe = false;
+  ByteView payload;  // Empty if the client has discarded the frame.
+  std::optional<LossReason> loss_reason;
+};
+
+struct CameraKeyframeRequest {};
+
+using MediaRecord = MessageVariant<CursorShapeRecord, CameraFrameRecord, CameraKeyframeRequest>;
 
 }  // namespace vuora

@@ -1,9 +1,12 @@
 #pragma once
 
-#include "core/session/endpoint/audio_channel.h"
+#include "core/session/endpoint/audio_receiver.h"
+#include "core/session/endpoint/audio_sender.h"
+#include "core/session/endpoint/media_channel.h"
 #include "core/session/endpoint/peer_cipher.h"
 #include "core/session/endpoint/reliable_channels.h"
 #include "core/session/endpoint/session_connections.h"
+#include "core/session/endpoint/transit_tracker.h"
 
 namespace vuora {
 
@@ -18,9 +21,14 @@ inline void check_message_size(ByteView payload) {
 template <typename Interface, typename Connection>
 class SessionBase : public SessionConnections<Interface, Connection> {
  public:
-  void send_audio(ByteView payload, Timestamp now) final {
+  void send_audio(ByteView payload, Timestamp capture_time, Timestamp now) final {
     check_message_size(payload);
-    send_sealed_message(PeerChannel::audio, audio_.create_message(payload), now);
+    if (!can_seal()) {
+      audio_sender_.skip_frame();
+      return;
+    }
+    if (const std::optional<AudioLimits> limits = get_audio_limits()) audio_sender_.get_policy().set_limits(*limits);
+    send_audio_packet(audio_sender_.create_packet(payload, capture_time, now), now);
   }
 
   [[nodiscard]] const std::shared_ptr<ReliableChannels>& get_channels() const final { return channels_; }
@@ -38,7 +46,23 @@ class SessionBase : public SessionConnections<Interface, Connection> {
   /// An authentic payload of instance `sender_id` has arrived on `connection`.
   virtual void handle_authentic_sender(const Connection& /*connection*/, std::uint64_t /*sender_id*/,
                                        Timestamp /*now*/) {}
+  virtual void handle_media_record(const MediaRecord& record, Timestamp now) = 0;
+  /// Returns `now` as AudioPacket::send_time. Called only while there is a primary, as is measure_audio_age.
+  [[nodiscard]] virtual Timestamp convert_send_time(Timestamp now) const = 0;
+  [[nodiscard]] virtual Duration measure_audio_age(Timestamp capture_time, Timestamp now) const = 0;
+  /// Only a desktop has them.
+  [[nodiscard]] virtual std::optional<AudioLimits> get_audio_limits() const { return std::nullopt; }
+  /// The media channel has been read, and may have progressed.
+  virtual void write_media_records(Timestamp /*now*/) {}
 
+  [[nodiscard]] MediaChannel& get_media_channel() { return media_channel_; }
+  /// A desktop's result relates the client's clock to its own.
+  [[nodiscard]] const TransitTracker& get_transits() const { return transits_; }
+  [[nodiscard]] SessionStatistics add_audio_statistics(SessionStatistics statistics) const {
+    statistics.received_audio = audio_receiver_.get_counters();
+    statistics.sent_audio = audio_sender_.get_counters();
+    return statistics;
+  }
   [[nodiscard]] PeerCipher& get_cipher() { return cipher_; }
   [[nodiscard]] bool can_seal() const { return this->primary_ != nullptr && cipher_.get_selected_id().has_value(); }
   [[nodiscard]] bool has_secret_mismatch(std::uint64_t instance_id) const { return mismatched_id_ == instance_id; }
@@ -54,7 +78,10 @@ class SessionBase : public SessionConnections<Interface, Connection> {
 
   /// Discards what belongs to the previous instance of the other end.
   void reset_peer_state(Timestamp now) {
-    audio_.reset_receiver();
+    audio_sender_.reset_receiver();
+    audio_receiver_.reset_sender();
+    handle_media_change(now);  // The previous instance's last records are on its own clock.
+    transits_ = {};
     channels_->reset_streams(now);
   }
 
@@ -77,11 +104,17 @@ class SessionBase : public SessionConnections<Interface, Connection> {
     const std::optional<ByteView> plaintext = open_message(connection, {}, message.bytes, now);
     const auto content = Decoder(plaintext.value_or(ByteView{})).decode_value<SealedContent>();
     if (!content) return;
-    std::visit(Overloaded{[&](const AudioMessage& audio) {
-                            if (&connection != this->primary_ || !audio_.accept_message(audio)) return;
-                            observer_.handle_audio(audio.index, audio.payload, now);
+    std::visit(Overloaded{[&](const AudioPacket& packet) {
+                            if (&connection == this->primary_) handle_audio_packet(packet, now);
                           },
-                          [&](const ChannelSegment& segment) { channels_->handle_segment(segment, now); },
+                          [&](const AudioReport& report) {
+                            if (report.limits) audio_sender_.get_policy().set_limits(*report.limits);
+                            audio_sender_.handle_report(report, now);
+                          },
+                          [&](const ChannelSegment& segment) {
+                            if (Connection::kRole == Role::desktop) transits_.add_sample(segment.send_time, now);
+                            channels_->handle_segment(segment, now);
+                          },
                           [&](const ChannelAcknowledgment& acknowledgment) {
                             channels_->handle_acknowledgment(acknowledgment, now);
                           },
@@ -91,16 +124,26 @@ class SessionBase : public SessionConnections<Interface, Connection> {
 
   void restart_channels(Duration round_trip, Timestamp now) {
     channels_->get_sender().restart_transmission(round_trip, now);
+    if (Connection::kRole == Role::client) transits_ = {};  // The desktop's times are on the new gateway's clock.
   }
 
+  /// Covers audio too.
   [[nodiscard]] Timestamp get_channel_timeout() const {
-    return std::min(channels_->get_change_time(), can_seal() ? channels_->get_next_timeout() : kNever);
+    if (!can_seal()) return channels_->get_change_time();
+    return std::min({channels_->get_change_time(), channels_->get_next_timeout(), audio_sender_.get_next_timeout(),
+                     audio_receiver_.get_next_timeout()});
   }
 
   void handle_channel_timeout(Timestamp now) {
     if (now < get_channel_timeout()) return;
     report_channel_changes(now);
     if (!can_seal()) return;
+    if (auto packet = audio_sender_.poll_repair_packet(now)) send_audio_packet(std::move(*packet), now);
+    if (now >= audio_receiver_.get_next_timeout()) {
+      AudioReport report = audio_receiver_.create_report(now);
+      report.limits = get_audio_limits();
+      send_sealed_message(PeerChannel::control, report, now);
+    }
     if (auto acknowledgment = channels_->get_receiver().poll_acknowledgment(now)) {
       send_sealed_message(PeerChannel::control, std::move(*acknowledgment), now);
     }
@@ -123,8 +166,32 @@ class SessionBase : public SessionConnections<Interface, Connection> {
   }
 
  private:
+  void send_audio_packet(AudioPacket packet, Timestamp now) {
+    packet.send_time = convert_send_time(now);
+    send_sealed_message(PeerChannel::audio, std::move(packet), now);
+  }
+
+  void handle_audio_packet(const AudioPacket& packet, Timestamp now) {
+    transits_.add_sample(packet.send_time, now);
+    const Duration packet_age = measure_audio_age(packet.send_time, now);
+    for (std::size_t offset =
+             audio_receiver_.accept_packet(packet, transits_.compute_delay(packet.send_time, now), now);
+         offset < packet.frames.size(); ++offset) {
+      const AudioPacket::Frame& frame = packet.frames[offset];
+      observer_.handle_audio({packet.first_index + offset, frame.payload, packet_age + (frame.age_us * 1us)}, now);
+    }
+  }
+
+  void handle_media_change(Timestamp now) {
+    while (const std::optional<MediaRecord> record = media_channel_.read_record(now)) handle_media_record(*record, now);
+  }
+
   void report_channel_changes(Timestamp now) {
     const ChannelSet changed_channels = channels_->take_changed_channels();
+    if (changed_channels[kMediaChannel]) {
+      handle_media_change(now);
+      write_media_records(now);
+    }
     for (ChannelNumber channel = 0; channel < kChannelCount; ++channel) {
       if (changed_channels[channel]) observer_.handle_channel_change(channel, now);
     }
@@ -132,8 +199,11 @@ class SessionBase : public SessionConnections<Interface, Connection> {
 
   EndpointObserver& observer_;
   PeerCipher cipher_;
-  AudioChannel audio_;
+  AudioSender audio_sender_;
+  AudioReceiver audio_receiver_;
+  TransitTracker transits_;
   std::shared_ptr<ReliableChannels> channels_ = std::make_shared<ReliableChannels>(Connection::kRole);
+  MediaChannel media_channel_{*channels_};
   Encoder content_encoder_;
   ByteVector opened_message_;
   std::optional<std::uint64_t> mismatched_id_;  // The last instance whose key share was invalid.

@@ -178,7 +178,7 @@ void ClientConnection::send_echo(Timestamp now) {
   const bool is_distant = echoes_.get_round_trip().to_duration() > kLongRoundTrip;
   echo.is_desktop_attached =
       desktop_heartbeat_time_ > now - get_tolerance() - (is_distant ? kEarlySearchTimeout : kDesktopSilenceTimeout);
-  echo.is_degraded = context_.core.get_health().is_degraded(now);
+  echo.condition = {context_.core.get_health().is_degraded(now), bottleneck_};
   if (const Route& route = path_.get_status().route; status_.echo_request && !route.is_tunnelled) {
     const std::uint64_t network_id = compute_network_id(route.address);
     echo.network_queue =

@@ -128,6 +128,25 @@ TEST_F(ApiTest, RefusesInvalidCalls) {
   expect_invalid_argument(vuora_submit_frame(session_, &frame, nullptr), "vuora_get_time_ns");
 }
 
+TEST_F(ApiTest, UsesOnlyTheMembersThatStructSizeCovers) {
+  vuora_session_options options{.secret = "short", .secret_size = 5};
+  expect_invalid_argument(vuora_open_desktop_with_options(&config_, &options, &session_), "options->struct_size");
+  options.struct_size = sizeof(options);
+  expect_invalid_argument(vuora_open_desktop_with_options(&config_, &options, &session_), "secret_size");
+  options = {.struct_size = offsetof(vuora_session_options, handle_audio_frame)};
+  ASSERT_EQ(vuora_open_desktop_with_options(&config_, &options, &session_), VUORA_OK);
+
+  vuora_link_statistics statistics{.struct_size = offsetof(vuora_link_statistics, incoming_audio_count),
+                                   .incoming_audio_count = 7};
+  ASSERT_EQ(vuora_get_link_statistics(session_, &statistics), VUORA_OK);
+  EXPECT_STREQ(statistics.bottleneck, "none");
+  EXPECT_EQ(statistics.incoming_audio_count, 7);
+  vuora_camera_target target{.struct_size = sizeof(target)};
+  expect_invalid_argument(vuora_get_camera_target(session_, &target), "other role");
+  const ByteVector shape(VUORA_MAX_CURSOR_SHAPE_SIZE + 1);
+  expect_invalid_argument(vuora_set_cursor_shape(session_, shape.data(), shape.size()), "at most 66560");
+}
+
 TEST_F(ApiTest, NumbersAndCountsFramesFromSeveralThreads) {
   ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
   std::array<std::uint64_t, 200> indexes{};

@@ -18,7 +18,7 @@ class FrameChecksTest : public testing::Test {
   }
 
   void add_input(MessageStage stage, std::initializer_list<std::int64_t> indexes) {
-    for (const std::int64_t index : indexes) run_.add_row(MessageRow{0, MessageChannel::input, stage, index, 1s});
+    for (const std::int64_t index : indexes) run_.add_row(MessageRow{0, MessageChannel::input, stage, 0, index, 1s});
   }
 
   SyntheticRun run_{SyntheticRun::format_group("a", 1)};

@@ -98,6 +98,7 @@ TEST(WireFormatTest, MatchesFixtureOfItsVersion) {
   listing.add_messages<DesktopToClient>("DesktopToClient");
   listing.add_messages<ClientToDesktop>("ClientToDesktop");
   listing.add_messages<SealedContent>("SealedContent");
+  listing.add_messages<MediaRecord>("MediaRecord");
   listing.add_messages<FrameDescriptor>("FrameDescriptor");
   listing.add_messages<Feedback>("Feedback");
   std::ostringstream fixture;

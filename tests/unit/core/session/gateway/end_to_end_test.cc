@@ -271,6 +271,95 @@ TEST_F(EndToEndTest, DeliversAudioOnceAndAcceptsRestartedSource) {
   EXPECT_THROW(desktop_->send_audio(ByteVector(kMaxApplicationMessageSize + 1), get_time()), InputError);
 }
 
+TEST_F(EndToEndTest, AudioAgeIncludesTimeSinceCapture) {
+  start_session();
+  desktop_->send_audio({}, get_time() - 30ms, get_time());
+  client_->send_audio({}, get_time() - 50ms, get_time());
+  run_for(20ms);
+
+  EXPECT_NEAR(to_milliseconds(client_events_.audio_ages.at(0)), 30, 5);
+  EXPECT_NEAR(to_milliseconds(desktop_events_.audio_ages.at(0)), 50, 5);
+}
+
+TEST_F(EndToEndTest, BothEndsCountAudioThatRepairCannotRecover) {
+  start_session();
+  for (int index = 0; index < 100; ++index) {
+    if (index == 40) hold_packets([](const TestPacket& /*packet*/) { return true; });
+    if (index == 45) gateway_.filter_packet = [](TestPacket& /*packet*/) { return true; };
+    client_->send_audio({}, get_time());
+    run_for(20ms);
+  }
+  run_for(1s);
+
+  const AudioCounters counters = desktop_->get_statistics().received_audio;
+  EXPECT_EQ(counters.received_count, desktop_events_.audio_indexes.size());
+  EXPECT_EQ(counters.lost_count, 5);
+  EXPECT_EQ(client_->get_statistics().sent_audio, counters);
+}
+
+TEST_F(EndToEndTest, DeliversNewestCursorShapeAlsoToNextClient) {
+  const std::string large_shape(kMaxCursorShapeSize, 'x');
+  start_desktop();
+  desktop_->set_cursor_shape(view_as_bytes("replaced"), get_time());
+  desktop_->set_cursor_shape(view_as_bytes(large_shape), get_time());
+  start_client();
+  run_for(1s);
+  desktop_->set_cursor_shape({}, get_time());
+  run_for(100ms);
+  std::size_t datagram_count = 0;
+  gateway_.filter_packet = [&](TestPacket& /*packet*/) { return ++datagram_count > 0; };
+  desktop_->set_cursor_shape(view_as_bytes(large_shape), get_time());
+  run_for(20ms);
+  EXPECT_LT(datagram_count, 15);
+  start_client();
+  run_for(2s);
+
+  EXPECT_TRUE(client_events_.shapes == (std::vector<std::string>{large_shape, "", large_shape, large_shape}));
+  EXPECT_THROW(desktop_->set_cursor_shape(ByteVector(kMaxCursorShapeSize + 1), get_time()), InputError);
+}
+
+TEST_F(EndToEndTest, CameraFramesHaveOneOutcomeEachAndRecoverAtKeyframe) {
+  const auto submit_camera_frame = [&](std::string_view text, bool is_keyframe, Duration age = {}) {
+    client_->submit_camera_frame({view_as_bytes(text), get_time() - age, is_keyframe}, get_time());
+    run_for(33ms);
+    return client_->get_camera_target(get_time()).keyframe_budget > PayloadBytes{};
+  };
+  start_session();
+  EXPECT_TRUE(submit_camera_frame("no reference", false));
+  EXPECT_FALSE(submit_camera_frame("first", true));
+  EXPECT_FALSE(submit_camera_frame("delta", false));
+  EXPECT_TRUE(submit_camera_frame("old", false, kFrameDeadline));
+  EXPECT_FALSE(submit_camera_frame("second", true));
+  desktop_->request_camera_keyframe(get_time());
+  EXPECT_TRUE(submit_camera_frame("undecodable", false));
+  EXPECT_FALSE(submit_camera_frame("third", true));
+  start_desktop();
+  run_for(2s);
+  EXPECT_TRUE(submit_camera_frame("for the old desktop", false));
+
+  EXPECT_THAT(desktop_events_.camera_outcomes, ElementsAre("reference_lost", "first", "delta", "deadline_expired",
+                                                           "second", "reference_lost", "third", "reference_lost"));
+  EXPECT_THROW(submit_camera_frame("", true), InputError);
+}
+
+TEST_F(EndToEndTest, CameraFrameThatOutageDelaysIsLateAndStopsLaterOnes) {
+  start_session();
+  hold_packets([this](const TestPacket& packet) {
+    return find_peer_message<GatewayToDesktop>(packet, *desktop_io_).value_or(PeerMessage{}).channel ==
+           PeerChannel::bulk;
+  });
+  client_->send_audio({}, get_time());
+  client_->submit_camera_frame({view_as_bytes("delayed"), get_time(), true}, get_time());
+  run_for(300ms);
+  EXPECT_EQ(client_->get_camera_target(get_time()).rate, PayloadRate{});
+  client_->submit_camera_frame({view_as_bytes("stale"), get_time(), false}, get_time());
+  release_packets();
+  run_for(1s);
+
+  EXPECT_THAT(desktop_events_.camera_outcomes, ElementsAre("late", "shed"));
+  EXPECT_GT(client_->get_camera_target(get_time()).rate, PayloadRate{});
+}
+
 TEST_F(EndToEndTest, CloseDeliversAcceptedInputAndChannelBytes) {
   start_session();
   const std::string file(500'000, 'f');

@@ -50,7 +50,7 @@ class TestPeer final : public EndpointIo, public DesktopObserver, public ClientO
   void handle_keyframe_grant(const KeyframeGrant& /*grant*/, Timestamp /*now*/) override { has_keyframe_grant = true; }
   void handle_session_event(const SessionEvent& event, Timestamp /*now*/) override { last_event = event; }
   void handle_token_expiring(Timestamp /*now*/) override { ++renewal_request_count; }
-  void handle_audio(std::uint64_t /*index*/, ByteView /*payload*/, Timestamp /*now*/) override {}
+  void handle_audio(const AudioFrame& /*frame*/, Timestamp /*now*/) override {}
   void handle_rate_target(PayloadRate target, Timestamp /*now*/) override {
     max_rate_target = std::max(max_rate_target, target);
   }
