@@ -35,6 +35,10 @@ extern "C" {
 /** It holds 128 by 128 pixels of RGBA and a header. */
 #define VUORA_MAX_CURSOR_SHAPE_SIZE 66560
 #define VUORA_MAX_CAMERA_FRAME_SIZE 1000000
+/** Monitors are numbered from 0. */
+#define VUORA_MAX_MONITOR_COUNT 16
+/** Stands for the monitor of a static tick, and of a lost frame of which the client has only the index. */
+#define VUORA_UNKNOWN_MONITOR UINT32_MAX
 /** Reliable channels are numbered from 0, and all are always open. */
 #define VUORA_CHANNEL_COUNT 16
 /** A channel holds this many unacknowledged bytes at its writer, and as many unread bytes at its reader. */
@@ -172,6 +176,13 @@ typedef struct vuora_session_options {
   void (*handle_cursor_shape)(void* user_data, const uint8_t* data, size_t size);
   /** Desktop only. Called once for each of the client's camera frames, in order. A new client's indexes start at 0. */
   void (*handle_camera_frame)(void* user_data, const vuora_frame_outcome* outcome);
+  /** Desktop only. Monitors 0 to `monitor_count - 1` are open at the start. The default is 1. */
+  uint32_t monitor_count;
+  /** Desktop only. Replaces the config's `handle_keyframe_grant`. Any monitor but 0 requires it. */
+  void (*handle_monitor_grant)(void* user_data, uint32_t monitor_id, const vuora_keyframe_grant* grant);
+  /** Client only. Replaces the config's `handle_frame`, to which other monitors' frames than 0's are "encoder_skipped".
+   */
+  void (*handle_monitor_frame)(void* user_data, uint32_t monitor_id, const vuora_frame_outcome* outcome);
 } vuora_session_options;
 
 /** What a camera's encoder should make of its next picture. */
@@ -231,6 +242,19 @@ VUORA_API vuora_status vuora_submit_frame(vuora_session* session, const vuora_fr
 VUORA_API vuora_status vuora_drop_frame(vuora_session* session, uint64_t* index);
 /** Client only. The decoder has failed: frames are lost as "reference_lost" until the keyframe that this requests. */
 VUORA_API vuora_status vuora_request_keyframe(vuora_session* session);
+
+/* Each monitor is a video stream with its own references and grants. All share the session's frame indexes and rate
+ * target. The two functions above that submit a frame apply to monitor 0, and vuora_request_keyframe to all. */
+
+/** Desktop only. A delta frame is by default predicted from the same monitor's last frame, however old that is. */
+VUORA_API vuora_status vuora_submit_monitor_frame(vuora_session* session, uint32_t monitor_id, const vuora_frame* frame,
+                                                  uint64_t* index);
+VUORA_API vuora_status vuora_drop_monitor_frame(vuora_session* session, uint32_t monitor_id, uint64_t* index);
+/** Desktop only. Bit `n` of `monitor_mask` stands for monitor `n`. A monitor that opens gets a grant. */
+VUORA_API vuora_status vuora_set_open_monitors(vuora_session* session, uint32_t monitor_mask);
+/** Client only. */
+VUORA_API vuora_status vuora_request_monitor_keyframe(vuora_session* session, uint32_t monitor_id);
+
 /** Client only. States how many frames per second the decoder sustains; 0 is no limit. */
 VUORA_API vuora_status vuora_set_max_frame_rate(vuora_session* session, uint32_t frames_per_second);
 /** Client only. States that the application also displays "late" frames that have bytes, so that the session asks for

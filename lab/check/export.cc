@@ -47,7 +47,7 @@ void export_captured(const ExportContext& context) {
   context.visit_rows<CapturedRow>([&](const CapturedRow& row) {
     context.printer.add_row({row.session_id, row.frame_index, to_cell(row.capture_time), row.size_bytes,
                              row.is_keyframe, row.reference_index, row.checksum, to_cell(row.target_mbps),
-                             row.is_skipped, row.deferral * CapturedRow::kDeferralUnit / 1ms});
+                             row.is_skipped, row.deferral * CapturedRow::kDeferralUnit / 1ms, int{row.monitor_id}});
   });
 }
 
@@ -235,7 +235,8 @@ constexpr std::string_view kMessageHeader =
 constexpr auto kExportDefinitions = std::to_array<ExportDefinition>({
     {"sessions", export_sessions, "session_id,group,weight,link_index"},
     {"captured", export_captured,
-     "session_id,frame_index,capture_ns,size_bytes,keyframe,reference_index,checksum,target_mbps,skipped,deferral_ms"},
+     "session_id,frame_index,capture_ns,size_bytes,keyframe,reference_index,checksum,target_mbps,skipped,deferral_ms,"
+     "monitor"},
     {"outcomes", export_outcomes, "session_id,frame_index,time_ns,outcome,reason,gateway,checksum,decoded"},
     {"wire", export_wire, "session_id,gateway,time_ns,datagram_count,wire_bytes"},
     {"relay_drops", export_relay_drops, "session_id,gateway,cause,datagram_count,wire_bytes"},

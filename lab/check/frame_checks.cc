@@ -50,6 +50,10 @@ class SessionFrameChecker {
       return;
     }
     ++get_state(*frame).outcome_count;
+    if (outcome.has_monitor_id && outcome.monitor_id != frame->monitor_id) {
+      judge_frame(Clause::one_outcome, false, outcome.frame_index, "of monitor {} has an outcome for monitor {}",
+                  int{frame->monitor_id}, int{outcome.monitor_id});
+    }
     const bool has_reference = is_reference_decoded(*frame, outcome.time);
     if (outcome.is_shown || outcome.is_decoded) check_decoding(*frame, outcome, has_reference);
     if (outcome.is_shown) {

@@ -22,7 +22,7 @@ void add_pictures(std::span<const Picture> pictures, const IntervalSet& late_per
     if (picture.shown.end <= measured.begin) continue;
     const Duration frozen_time = picture.get_frozen_time() - late_periods.compute_overlap(picture.shown);
     // The wait for the first frame is no freeze, but a user who never gets one has the worst of all.
-    if (picture.frame != nullptr || pictures.size() == 1) {
+    if (picture.frame != nullptr || picture.shown.end >= measured.end) {
       statistics.worst_freeze = std::max(statistics.worst_freeze, frozen_time);
     }
     if (picture.frame != nullptr && frozen_time > kMinFreeze) ++statistics.freeze_count;
@@ -125,7 +125,7 @@ PayloadRate compute_trace_rate(const Group& group) {
   if (!group.trace) return {};
   PayloadBytes size;
   for (const TraceFrame& frame : group.trace->frames) size += frame.size;
-  return size / group.trace->period * group.size_scale;
+  return size / group.trace->period * (group.size_scale * group.monitor_count);
 }
 
 /// Returns the rate per weight of the heaviest sessions, or an equal part of `capacity` if that is more.
@@ -157,7 +157,7 @@ std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run, con
     const IntervalSet& late_periods = rig.get_late_periods(session);
     statistics.left_out_seconds += to_seconds(late_periods.compute_overlap(measured));
     add_frames(session, link, late_periods, measured, statistics);
-    const std::vector<Picture> pictures = list_pictures(run, session);
+    const std::vector<Picture> pictures = list_all_pictures(run, session);
     add_pictures(pictures, {}, measured, statistics.pictures);
     add_pictures(pictures, late_periods, measured, statistics.pictures_without_late_rig);
     add_sends(session, measured, statistics);

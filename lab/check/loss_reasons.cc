@@ -1,6 +1,5 @@
 #include "lab/check/loss_reasons.h"
 
-#include <functional>
 #include <optional>
 
 #include "lab/check/keyframe_fit.h"
@@ -115,14 +114,16 @@ bool has_replacement(const LostFrame& loss) {
   const CapturedRow* end = loss.session.captured.data() + loss.session.captured.size();
   for (const CapturedRow& later : std::span(&loss.frame + 1, end)) {
     if (later.capture_time > loss.outcome.time) break;
+    if (later.monitor_id != loss.frame.monitor_id) continue;
     if (later.size_bytes > 0 && later.reference_index < loss.frame.frame_index) return true;
   }
   return false;
 }
 
-/// Returns whether the gateway that had the frame failed. A frame that reached none belongs to the previous frame's.
+/// Returns whether the gateway that had the frame failed. A frame that reached none belongs to that of its
+/// monitor's previous frame.
 bool has_gateway_fault(const LostFrame& loss) {
-  const SessionRecords& session = loss.session;
+  const SessionRecords& session = loss.session.get_monitor(loss.frame);
   const Interval interval = get_causal_interval(loss);
   const auto has_failed = [&](const auto& row) { return loss.run.gateways[row.gateway].has_failed(interval); };
   if (has_reached_gateway(loss)) return std::ranges::any_of(session.find_sends(loss.frame.frame_index), has_failed);
@@ -139,7 +140,7 @@ bool has_gateway_fault(const LostFrame& loss) {
       next_send != session.sends.end() ? session.find_frame(next_send->frame_index) : nullptr;
   if (next_frame != nullptr && !next_frame->is_keyframe && !next_send->is_discarded) return false;
   const Interval connected{earliest_move_time - kMaxStandbySilence, interval.end};
-  return std::ranges::any_of(select_rows(session.wire, connected, &WireRow::time), has_failed);
+  return std::ranges::any_of(select_rows(loss.session.wire, connected, &WireRow::time), has_failed);
 }
 
 bool has_moved(const LostFrame& loss) {
@@ -154,8 +155,9 @@ bool has_moved(const LostFrame& loss) {
 /// A restart explains the frames until the next one that is shown, however long another outage delays that.
 bool has_endpoint_fault(const LostFrame& loss, Action action) {
   const auto earlier_outcomes = std::span(loss.session.outcomes.data(), &loss.outcome);
-  const auto shown =
-      std::find_if(earlier_outcomes.rbegin(), earlier_outcomes.rend(), std::mem_fn(&OutcomeRow::is_shown));
+  const auto shown = std::find_if(earlier_outcomes.rbegin(), earlier_outcomes.rend(), [&](const OutcomeRow& outcome) {
+    return outcome.is_shown && outcome.monitor_id == loss.frame.monitor_id;
+  });
   const CapturedRow* frame = shown != earlier_outcomes.rend() ? loss.session.find_frame(shown->frame_index) : nullptr;
   return has_fault(loss.run.get_group(loss.session).faults, {action},
                    {frame != nullptr ? frame->capture_time : 0s, loss.outcome.time});

@@ -145,7 +145,8 @@ std::vector<SessionMove> check_moves(const CheckContext& context, const SessionR
                                      ClauseResults& results) {
   if (session.attachments.size() < 2) return {};
   const RunRecords& run = context.run;
-  const std::vector<Picture> pictures = list_pictures(run, session);
+  std::vector<std::vector<Picture>> monitor_pictures;
+  for (const SessionRecords& monitor : session.get_monitors()) monitor_pictures.push_back(list_pictures(run, monitor));
   std::vector<SessionMove> moves;
   for (std::size_t index = 1; index < session.attachments.size(); ++index) {
     const Attachment& source = session.attachments[index - 1];
@@ -165,7 +166,9 @@ std::vector<SessionMove> check_moves(const CheckContext& context, const SessionR
               is_reversal ? fmt::format("which it had left {:.3f} s before", to_seconds(source.interval.get_length()))
                           : "with no fault or drain, and no more degradation or overload than there");
         });
-    moves.push_back({cause, find_move_gap(pictures, source.interval.end)});
+    Duration gap{};
+    for (const auto& pictures : monitor_pictures) gap = std::max(gap, find_move_gap(pictures, source.interval.end));
+    moves.push_back({cause, gap});
   }
   return moves;
 }

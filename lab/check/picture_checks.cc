@@ -79,8 +79,10 @@ void check_screen_refreshes(const CheckContext& context, const SessionRecords& s
 }  // namespace
 
 void check_pictures(const CheckContext& context, const SessionRecords& session, ClauseResults& results) {
-  check_picture_ages(context, session, results[Clause::picture_age]);
-  check_screen_refreshes(context, session, results[Clause::screen_refresh]);
+  for (const SessionRecords& monitor : session.get_monitors()) {
+    check_picture_ages(context, monitor, results[Clause::picture_age]);
+    check_screen_refreshes(context, monitor, results[Clause::screen_refresh]);
+  }
 }
 
 }  // namespace vuora

@@ -45,4 +45,12 @@ std::vector<Picture> list_pictures(const RunRecords& run, const SessionRecords& 
   return pictures;
 }
 
+std::vector<Picture> list_all_pictures(const RunRecords& run, const SessionRecords& session) {
+  std::vector<Picture> pictures;
+  for (const SessionRecords& monitor : session.get_monitors()) {
+    std::ranges::copy(list_pictures(run, monitor), std::back_inserter(pictures));
+  }
+  return pictures;
+}
+
 }  // namespace vuora

@@ -19,7 +19,9 @@ struct Picture {
   [[nodiscard]] Duration get_frozen_time() const { return std::max(shown.get_length() - static_time, Duration{}); }
 };
 
-/// Returns what the session's user saw, in time order, starting with the empty screen.
+/// Returns what the user saw on one of a session's monitors, in time order, starting with the empty screen.
 [[nodiscard]] std::vector<Picture> list_pictures(const RunRecords& run, const SessionRecords& session);
+/// Returns the pictures of each monitor, one monitor after the other.
+[[nodiscard]] std::vector<Picture> list_all_pictures(const RunRecords& run, const SessionRecords& session);
 
 }  // namespace vuora

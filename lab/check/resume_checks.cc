@@ -89,7 +89,11 @@ class ResumeChecker {
     for (const AttachedSession& member : run_.gateways[failure.gateway].attached_sessions) {
       const Interval affected = member.interval.clip_to(failure.interval);
       if (is_gray ? affected.get_length() == 0s : !member.interval.contains(recovery.time)) continue;
-      check_session(*member.session, {failure.gateway, {affected.begin, failure.interval.end}}, recovery);
+      bool has_moved = false;
+      for (const SessionRecords& monitor : member.session->get_monitors()) {
+        has_moved |= check_monitor(monitor, {failure.gateway, {affected.begin, failure.interval.end}}, recovery);
+      }
+      if (has_moved) ++recovery.moved_session_count;
     }
     return recovery;
   }
@@ -107,10 +111,11 @@ class ResumeChecker {
   }
 
  private:
-  void check_session(const SessionRecords& session, Interruption interruption, FaultRecovery& recovery) {
+  /// Returns whether the monitor resumed on another gateway.
+  bool check_monitor(const SessionRecords& session, Interruption interruption, FaultRecovery& recovery) {
     const OutcomeRow* resume = find_resume(session, run_.get_group(session), interruption);
     Duration resume_time = resume != nullptr ? resume->time : kEndOfTime;
-    if (resume != nullptr && resume->gateway != interruption.gateway) ++recovery.moved_session_count;
+    const bool has_moved = resume != nullptr && resume->gateway != interruption.gateway;
     // A draining gateway streams until the session moves, so that interruption starts with its last frame.
     const Duration start_time = recovery.action == Action::drain_gateway
                                     ? find_last_show_time(session, {interruption.interval.begin, resume_time})
@@ -126,7 +131,7 @@ class ResumeChecker {
     }
     if (deadline == kEndOfTime && resume_time > start_time + limit) {
       ++result_.exempt_count;
-      return;
+      return has_moved;
     }
     result_.judge_timed_case(
         resume_time <= deadline,
@@ -138,6 +143,7 @@ class ResumeChecker {
                              recovery.is_gray ? "the gray failure that began with " : "",
                              get_enum_name(recovery.action), recovery.target, to_seconds(recovery.time));
         });
+    return has_moved;
   }
 
   const CheckContext& context_;
@@ -204,15 +210,17 @@ void check_start(const CheckContext& context, const SessionRecords& session, Dur
 }  // namespace
 
 void check_keyframes(const CheckContext& context, const SessionRecords& session, ClauseResults& results) {
-  check_resume_keyframes(context, session, results);
   check_keyframe_sizes(context, session, results);
   const Interval lifetime{session.plan.start_time, session.plan.stop_time};
-  check_start(context, session, lifetime.begin, results[Clause::session_start]);
   using enum ExemptionReason;
   const IntervalSet outages = context.get_exemptions(session).find_intervals(
       Clause::session_start, {}, {no_healthy_gateway, no_free_slot, endpoint_fault, link_below_promise});
-  for (const Interval& outage : outages.find_intersecting(lifetime)) {
-    check_start(context, session, outage.end, results[Clause::session_start]);
+  for (const SessionRecords& monitor : session.get_monitors()) {
+    check_resume_keyframes(context, monitor, results);
+    check_start(context, monitor, lifetime.begin, results[Clause::session_start]);
+    for (const Interval& outage : outages.find_intersecting(lifetime)) {
+      check_start(context, monitor, outage.end, results[Clause::session_start]);
+    }
   }
 }
 

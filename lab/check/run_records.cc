@@ -159,6 +159,28 @@ void estimate_unsent_fractions(std::vector<SendRow>& sends) {
   }
 }
 
+void separate_monitors(SessionRecords& session, MonitorId monitor_count) {
+  for (MonitorId monitor_id = 0; monitor_id < monitor_count; ++monitor_id) {
+    session.monitors.push_back({.plan = session.plan,
+                                .scope = session.scope,
+                                .host_index = session.host_index,
+                                .process_index = session.process_index,
+                                .attachments = session.attachments,
+                                .wire_gateways = session.wire_gateways,
+                                .monitor_id = monitor_id});
+  }
+  for (const CapturedRow& frame : session.captured)
+    session.monitors[frame.monitor_id % monitor_count].captured.push_back(frame);
+  const auto copy_rows = [&](auto table) {
+    for (const auto& row : session.*table) {
+      const CapturedRow* frame = session.find_frame(row.frame_index);
+      if (frame != nullptr) (session.monitors[frame->monitor_id % monitor_count].*table).push_back(row);
+    }
+  };
+  copy_rows(&SessionRecords::outcomes);
+  copy_rows(&SessionRecords::sends);
+}
+
 void index_session(SessionRecords& session, const Group& group, bool has_static_ticks) {
   merge_send_rows(session.sends);
   session.attachments = find_attachments(session);
@@ -171,6 +193,7 @@ void index_session(SessionRecords& session, const Group& group, bool has_static_
   if (!group.video.empty() && !session.captured.empty()) {
     session.plan.stop_time = std::min(session.plan.stop_time, session.captured.back().capture_time + 1ns);
   }
+  if (group.monitor_count > 1) separate_monitors(session, group.monitor_count);
 }
 
 /// Returns whether one of `faults` intersects `interval` and satisfies `predicate`.
@@ -214,6 +237,11 @@ std::span<const OutcomeRow> SessionRecords::find_outcomes_since(Duration time) c
 }
 
 Duration SessionRecords::find_recovery_time(Duration time) const {
+  if (!monitors.empty()) {
+    Duration last_time = time;
+    for (const SessionRecords& monitor : monitors) last_time = std::max(last_time, monitor.find_recovery_time(time));
+    return last_time;
+  }
   for (const OutcomeRow& outcome : find_outcomes_since(time)) {
     const CapturedRow* frame = find_frame(outcome.frame_index);
     if (outcome.is_shown && frame != nullptr && frame->capture_time >= time) return outcome.time;
@@ -400,7 +428,9 @@ WireRate RunRecords::get_usable_rate(GatewayId gateway, Duration time) const {
 WireRate RunRecords::get_pacing_rate() const { return get_uplink_rate() * promise::kPacingFraction; }
 
 std::string RunRecords::describe_session(const SessionRecords& session) const {
-  return fmt::format("session {} ({})", session.plan.session_id, scenario.groups[session.plan.group_index].name);
+  const std::string monitor = session.monitor_id ? fmt::format("monitor {} of ", int{*session.monitor_id}) : "";
+  return fmt::format("{}session {} ({})", monitor, session.plan.session_id,
+                     scenario.groups[session.plan.group_index].name);
 }
 
 }  // namespace vuora

@@ -53,13 +53,23 @@ struct SessionRecords {
   std::vector<TunnelUseRow> tunnel_uses;  // By time.
   std::vector<Attachment> attachments;
   std::set<GatewayId> wire_gateways;  // Those in `wire`.
+  /// If the session has several monitors, the same for each: with its own frames, sends and outcomes only.
+  std::vector<SessionRecords> monitors;
+  std::optional<MonitorId> monitor_id;  // Set in those.
 
+  [[nodiscard]] const SessionRecords& get_monitor(const CapturedRow& frame) const {
+    return monitors.empty() ? *this : monitors[frame.monitor_id % monitors.size()];
+  }
+  /// Returns the records of each video stream, which for one monitor are the session's own.
+  [[nodiscard]] std::span<const SessionRecords> get_monitors() const {
+    return monitors.empty() ? std::span(this, 1) : std::span(monitors);
+  }
   [[nodiscard]] bool is_judged() const { return scope == SessionScope::judged; }
   /// Returns null if the frame was never captured.
   [[nodiscard]] const CapturedRow* find_frame(std::int64_t frame_index) const;
   [[nodiscard]] std::span<const SendRow> find_sends(std::int64_t frame_index) const;
   [[nodiscard]] std::span<const OutcomeRow> find_outcomes_since(Duration time) const;
-  /// Returns when the first frame captured at or after `time` was shown, or kEndOfTime.
+  /// Returns when the first frame captured at or after `time` was shown, on the last monitor, or kEndOfTime.
   [[nodiscard]] Duration find_recovery_time(Duration time) const;
 };
 

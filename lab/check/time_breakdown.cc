@@ -166,7 +166,7 @@ class TimeMeter {
 
   void add_longest_freeze(const SessionRecords& session) {
     std::optional<Picture> longest;
-    for (const Picture& picture : list_pictures(run_, session)) {
+    for (const Picture& picture : list_all_pictures(run_, session)) {
       if (picture.frame == nullptr || picture.shown.end <= run_.scenario.warmup) continue;
       if (!longest || picture.get_frozen_time() > longest->get_frozen_time()) longest = picture;
     }

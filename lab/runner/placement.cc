@@ -60,7 +60,8 @@ double estimate_session_load(const Scenario& scenario, std::size_t group_index) 
   const double frame_hz =
       group.trace ? static_cast<double>(group.trace->frames.size()) / to_seconds(group.trace->period) : 60;
   const double failover_hz = scenario.cluster.gateway_count > 1 ? kFailoverEventHz : 0;
-  const double event_hz = frame_hz + failover_hz + group.cursor_hz + group.input_hz + (2 * group.audio_hz);
+  const double event_hz =
+      (frame_hz * group.monitor_count) + failover_hz + group.cursor_hz + group.input_hz + (2 * group.audio_hz);
   return (event_hz * to_seconds(kCpuTimePerEvent)) +
          (kCoresPerGbps * estimate_peak_rate(scenario, group_index).to_mbps() / 1'000);
 }
@@ -270,6 +271,7 @@ PayloadRate estimate_peak_rate(const Scenario& scenario, std::size_t group_index
     if (event.trace) rate = std::max(rate, compute_mean_rate(*event.trace, event.size_scale));
     forced_size += event.keyframe_size;
   }
+  rate = rate * group.monitor_count;
   if (group.adaptive) rate = std::min(rate, group.max_rate);
   return rate + forced_size / scenario.duration;
 }

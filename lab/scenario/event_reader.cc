@@ -76,6 +76,7 @@ class EventReader {
         break;
       case Action::force_keyframe:
         event.group_index = read_group_index(table);
+        event.monitor_id = read_monitor_id(table, *event.group_index);
         table.require_keys({"size_bytes"});
         event.keyframe_size = {table.read_integer("size_bytes", 1, kMaxScenarioFrameBytes).value_or(0)};
         break;
@@ -149,14 +150,20 @@ class EventReader {
     return table.read_integer("gateway", 0, scenario_.cluster.gateway_count - 1).value_or(0);
   }
 
+  std::optional<MonitorId> read_monitor_id(TomlTable& table, std::size_t group_index) const {
+    return table.read_integer("monitor", 0, scenario_.groups[group_index].monitor_count - 1);
+  }
+
   void read_trace_change(TomlTable& table, Event& event) {
     const std::size_t group_index = read_group_index(table);
     Group& group = current_groups_[group_index];
     if (!table.has_key("size_scale")) table.require_keys({"trace"});
     if (!group.trace) table.reject_key("group", "must name a group that has a trace, not a video");
-    if (auto trace = traces_.read_trace_key(table)) group.trace = std::move(trace);
     event.group_index = group_index;
-    event.trace = group.trace;
+    event.monitor_id = read_monitor_id(table, group_index);
+    event.trace = traces_.read_trace_key(table);
+    if (!event.trace) event.trace = group.trace;
+    if (!event.monitor_id) group.trace = event.trace;
     event.size_scale = read_size_scale(table).value_or(event.size_scale);
   }
 

@@ -77,6 +77,7 @@ void read_encoder_keys(TomlTable& table, Group& group, TraceCache& traces) {
   group.feedback_lag_frames =
       static_cast<int>(table.read_integer("feedback_lag_frames", 0, 1'000).value_or(group.feedback_lag_frames));
   if (const auto size = table.read_integer("keyframe_bytes", 1, kMaxScenarioFrameBytes)) group.keyframe_size = {*size};
+  group.monitor_count = static_cast<MonitorId>(table.read_integer("monitor_count", 1, kMaxMonitorCount).value_or(1));
   group.aligned = table.read_boolean("aligned").value_or(group.aligned);
 }
 
@@ -108,6 +109,8 @@ void validate_group(const TomlTable& table, const Group& group, const Scenario& 
     table.require_keys({"trace"});
   } else if (group.trace) {
     table.reject_key("video", "replaces trace; set only one of them");
+  } else if (group.monitor_count > 1) {
+    table.reject_key("monitor_count", fmt::format("must be 1 with video, got {}", int{group.monitor_count}));
   } else if (!std::filesystem::is_regular_file(group.video)) {
     table.reject_key("video", "must be an existing file, got " + group.video.string());
   }

@@ -40,18 +40,6 @@ class BottleneckGenerator : private CaseWriter {
     return fault_ != FleetFault::none && fault_ != FleetFault::slow_uplink && fault_ != FleetFault::lone_stall;
   }
 
-  /// Either a frame every few seconds, or ticks at the frame rate of which nearly all are empty.
-  std::string draw_static_trace() {
-    std::string csv = "timestamp_us,size_bytes,keyframe\n";
-    const int update_interval = draw_integer(30, 300);  // In ticks.
-    const int step = draw_choice({1, update_interval});
-    for (int index = 0; index < 2 * update_interval; index += step) {
-      const double size = index % update_interval == 0 ? draw_log_uniform(100, 8'000) : 0;
-      csv += fmt::format("{:.0f},{:.0f},0\n", index * 1e6 / kFrameRate, size);
-    }
-    return csv;
-  }
-
   void write_load(int session_count, double mean_mbps, int weight) {
     session_count_ += write_key("session_count", session_count);
     total_weight_ += session_count * write_key("weight", weight);
@@ -64,7 +52,8 @@ class BottleneckGenerator : private CaseWriter {
     const DrawnLink link = links_.emplace_back(write_drawn_link(*this, name, fault_ != FleetFault::none));
     const bool is_static = draw_boolean(0.12);
     const double mean_mbps = is_static ? 0 : std::min(link.session_mbps, 6.0) * draw_log_uniform(0.15, 3);
-    write_file_key("trace", name + ".csv", is_static ? draw_static_trace() : draw_trace(mean_mbps));
+    const int monitor_count = write_monitor_keys();
+    write_file_key("trace", name + ".csv", is_static ? draw_static_trace() : draw_trace(mean_mbps / monitor_count));
     const int session_count = link.sessions_per_link > 1 ? link.sessions_per_link : draw_integer(1, 3);
     write_load(session_count, mean_mbps, draw_choice({1, 1, 2, 3}));
     if (link.session_mbps > std::max(3 * mean_mbps, kMinLinkMbps) && draw_boolean(0.2) && !link.has_deep_fade) {

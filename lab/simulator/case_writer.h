@@ -74,6 +74,26 @@ class CaseWriter {
     return csv;
   }
 
+  /// Either a frame every few seconds, or ticks at the frame rate of which nearly all are empty.
+  std::string draw_static_trace() {
+    std::string csv = "timestamp_us,size_bytes,keyframe\n";
+    const int update_interval = draw_integer(30, 300);  // In ticks.
+    const int step = draw_choice({1, update_interval});
+    for (int index = 0; index < 2 * update_interval; index += step) {
+      const double size = index % update_interval == 0 ? draw_log_uniform(100, 8'000) : 0;
+      csv += fmt::format("{:.0f},{:.0f},0\n", index * 1e6 / kFrameRate, size);
+    }
+    return csv;
+  }
+
+  /// Writes a group's keys for a monitor seed, and returns its number of monitors.
+  int write_monitor_keys() {
+    if (!is_monitor_seed(seed_)) return 1;
+    write_optional_key(0.2, "camera_mbps", draw_log_uniform(0.3, 4));
+    write_optional_key(0.2, "cursor_shape_hz", draw_log_uniform(0.3, 3));
+    return write_key("monitor_count", draw_choice({2, 2, 2, 3, 3, 4, 6}));
+  }
+
   void write_file_key(std::string_view key, const std::string& file_name, std::string content) {
     files_[write_key(key, file_name)] = std::move(content);
   }

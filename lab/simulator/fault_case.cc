@@ -26,6 +26,7 @@ class CaseGenerator : private CaseWriter {
     group_count_ = draw_integer(1, 3);
     for (int index = 0; index < group_count_; ++index) write_group(index);
     write_cluster();
+    for (int index = 0; index < group_count_ && is_monitor_seed(get_seed()); ++index) write_static_monitor(index);
     for (int remaining = draw_integer(1, 6); remaining > 0; --remaining) {
       time_s_ += draw_log_uniform(0.03, 2.5);
       end_s_ = std::max(end_s_, time_s_);
@@ -62,7 +63,8 @@ class CaseGenerator : private CaseWriter {
     const std::string name = write_key("name", get_group_name(index));
     const int session_count = write_key("session_count", draw_integer(1, 3));
     const double mean_mbps = draw_log_uniform(0.3, 16);
-    write_file_key("trace", name + ".csv", draw_trace(mean_mbps));
+    const int monitor_count = monitor_counts_.emplace_back(write_monitor_keys());
+    write_file_key("trace", name + ".csv", draw_trace(mean_mbps / monitor_count));
     session_count_ += session_count;
     offered_mbps_ += session_count * mean_mbps;
     total_weight_ +=
@@ -83,6 +85,14 @@ class CaseGenerator : private CaseWriter {
       write_optional_key(0.3, "max_mbps", draw_log_uniform(1, 100));
     }
     write_link(session_count);
+  }
+
+  void write_static_monitor(int group_index) {
+    if (!draw_boolean(0.4)) return;
+    begin_event(draw_log_uniform(0.1, 2), Action::set_trace);
+    const std::string name = write_key("group", get_group_name(group_index));
+    write_key("monitor", draw_integer(0, monitor_counts_[group_index] - 1));
+    write_file_key("trace", name + "-static.csv", draw_static_trace());
   }
 
   void write_capacity(const LinkLimits& link) {
@@ -179,6 +189,7 @@ class CaseGenerator : private CaseWriter {
     } else if (action == Action::force_keyframe) {
       const WireRate rate = WireRate::from_mbps(std::min(link.min_session_mbps, uplink_mbps_));
       write_key("size_bytes", draw_integer(kSmallKeyframeBytes, static_cast<int>((rate * kMaxKeyframeDuration).count)));
+      if (monitor_counts_[group_index] > 1) write_key("monitor", draw_integer(0, monitor_counts_[group_index] - 1));
       write_key("repeat_every_s", draw_log_uniform(0.05, 0.2));
       write_key("repeat_count", draw_integer(1, 8));
     } else if (action == Action::set_link) {
@@ -203,7 +214,8 @@ class CaseGenerator : private CaseWriter {
 
   SimulationOptions options_;
   std::vector<GatewayState> gateways_;
-  std::vector<LinkLimits> links_;  // By group.
+  std::vector<LinkLimits> links_;    // By group.
+  std::vector<int> monitor_counts_;  // The same.
   bool has_services_ = false;
   int group_count_ = 0;
   int session_count_ = 0;
@@ -218,6 +230,7 @@ class CaseGenerator : private CaseWriter {
 
 FaultCase draw_fault_case(std::uint64_t seed) {
   if (seed >= kFirstAccountSeed && seed < kFirstAccountSeed + kAccountSeedCount) return draw_account_case(seed);
+  if (is_monitor_seed(seed)) return seed % 2 == 0 ? CaseGenerator(seed).generate_case() : draw_bottleneck_case(seed);
   if (seed >= kFirstFleetSeed) return draw_fleet_case(seed);
   return seed >= kFirstBottleneckSeed ? draw_bottleneck_case(seed) : CaseGenerator(seed).generate_case();
 }

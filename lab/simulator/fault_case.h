@@ -15,6 +15,14 @@ inline constexpr std::uint64_t kFirstFleetSeed = 900'000'000'000'000;
 /// These seeds, within the previous range, draw accounts with weights and caps.
 inline constexpr std::uint64_t kFirstAccountSeed = 950'000'000'000'000;
 inline constexpr std::uint64_t kAccountSeedCount = 1'000'000'000'000;
+/// Of this many seeds from here on, the even ones draw as wide seeds and the odd ones as bottleneck seeds do, and all
+/// add monitors, cameras and cursor shapes.
+inline constexpr std::uint64_t kFirstMonitorSeed = 960'000'000'000'000;
+inline constexpr std::uint64_t kMonitorSeedCount = 1'000'000'000'000;
+
+[[nodiscard]] constexpr bool is_monitor_seed(std::uint64_t seed) {
+  return seed - kFirstMonitorSeed < kMonitorSeedCount;
+}
 
 inline constexpr std::string_view kFaultCaseScenarioName = "scenario.toml";
 

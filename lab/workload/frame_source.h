@@ -14,6 +14,7 @@ struct SourceFrame {
   PayloadRate rate_target;                    // The target that the encoder obeyed; 0 if none.
   bool is_skipped = false;                    // The screen changed, but the rate target left no room for a frame.
   Duration deferral{};                        // Since the first change that defer_tick has left to this frame.
+  MonitorId monitor_id = 0;
 };
 
 /// The encoder of a scripted desktop. Times count from the scenario's time 0.

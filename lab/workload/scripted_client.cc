@@ -73,7 +73,9 @@ class ScriptedClient final : public ScriptedEndpoint, private ClientObserver {
                         .checksum = outcome.payload.empty() ? 0 : compute_checksum(outcome.payload),
                         .is_shown = !outcome.loss_reason,
                         .is_decoded = !outcome.payload.empty(),
-                        .reason = outcome.loss_reason.value_or(LossReason::unknown)});
+                        .reason = outcome.loss_reason.value_or(LossReason::unknown),
+                        .has_monitor_id = outcome.monitor_id.has_value(),
+                        .monitor_id = outcome.monitor_id.value_or(0)});
     if (sink_) sink_(outcome);
   }
 

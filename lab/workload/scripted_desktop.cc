@@ -1,5 +1,6 @@
 #include "lab/workload/scripted_desktop.h"
 
+#include "core/protocol/monitors.h"
 #include "core/session/endpoint/desktop_session.h"
 #include "lab/workload/hashing.h"
 #include "lab/workload/scripted_endpoint.h"
@@ -16,11 +17,16 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
  public:
   ScriptedDesktop(const SessionScript& script, std::unique_ptr<FrameSource> source, EndpointIo& io,
                   TableWriter<CapturedRow>& captured_writer, TableWriter<MessageRow>& message_writer)
-      : ScriptedEndpoint(script, message_writer), source_(std::move(source)), io_(io), writer_(captured_writer) {}
+      : ScriptedEndpoint(script, message_writer),
+        source_(std::move(source)),
+        io_(io),
+        writer_(captured_writer),
+        last_encoded_indexes_(script.get_group().monitor_count) {}
 
  private:
   Endpoint& create_session(EndpointConfig config, Timestamp protocol_time) override {
     desktop_ = create_desktop_session(std::move(config), source_->get_capabilities(), io_, *this, protocol_time);
+    desktop_->set_open_monitors(create_monitor_mask(last_encoded_indexes_.size()));
     return *desktop_;
   }
 
@@ -42,7 +48,10 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
     const Duration tick = source_->get_next_tick();
     const FrameIndex index = desktop_->get_next_frame_index();
     const SourceFrame frame = source_->encode_frame(index);
-    const auto reference_index = static_cast<std::int64_t>(frame.reference_index.value_or(last_encoded_index_));
+    // Beside a busy monitor, each static tick would cost a notice.
+    if (last_encoded_indexes_.size() > 1 && frame.payload.empty() && !frame.is_skipped) return;
+    FrameIndex& last_encoded_index = last_encoded_indexes_[frame.monitor_id];
+    const auto reference_index = static_cast<std::int64_t>(frame.reference_index.value_or(last_encoded_index));
     // The row comes first, so that a kill cannot leave a shown frame that was never captured.
     writer_.append_row({.session_id = get_session_id(),
                         .size_bytes = static_cast<std::uint32_t>(frame.payload.size()),
@@ -53,13 +62,15 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
                         .target_mbps = static_cast<float>(frame.rate_target.to_mbps()),
                         .is_keyframe = frame.is_keyframe,
                         .is_skipped = frame.is_skipped,
-                        .deferral = encode_deferral(frame.deferral)});
-    if (!frame.payload.empty()) last_encoded_index_ = index;
+                        .deferral = encode_deferral(frame.deferral),
+                        .monitor_id = frame.monitor_id});
+    if (!frame.payload.empty()) last_encoded_index = index;
     desktop_->submit_frame({.payload = frame.payload,
                             .capture_time = protocol_capture_time,
                             .is_keyframe = frame.is_keyframe,
                             .reference_index = frame.reference_index,
-                            .is_dropped = frame.is_skipped},
+                            .is_dropped = frame.is_skipped,
+                            .monitor_id = frame.monitor_id},
                            protocol_time);
   }
 
@@ -101,7 +112,7 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
   std::unique_ptr<FrameSource> source_;
   EndpointIo& io_;
   TableWriter<CapturedRow>& writer_;
-  FrameIndex last_encoded_index_ = 0;
+  std::vector<FrameIndex> last_encoded_indexes_;  // By monitor.
   std::unique_ptr<DesktopSession> desktop_;
 };
 

@@ -6,11 +6,12 @@
 
 namespace vuora {
 
-TraceEncoder::TraceEncoder(const Scenario& scenario, const SessionPlan& session, PayloadGenerator& payloads)
+TraceEncoder::TraceEncoder(const Scenario& scenario, const SessionPlan& session, PayloadGenerator& payloads,
+                           MonitorId monitor_id)
     : group_(scenario.groups[session.group_index]),
       session_id_(session.session_id),
       payloads_(payloads),
-      player_(scenario, session),
+      player_(scenario, session, monitor_id),
       rate_control_(group_.max_rate) {}
 
 EncoderCapabilities TraceEncoder::get_capabilities() const {

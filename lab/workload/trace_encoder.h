@@ -11,7 +11,8 @@ namespace vuora {
 class TraceEncoder final : public FrameSource {
  public:
   /// `scenario` and `payloads` must outlive the encoder.
-  TraceEncoder(const Scenario& scenario, const SessionPlan& session, PayloadGenerator& payloads);
+  TraceEncoder(const Scenario& scenario, const SessionPlan& session, PayloadGenerator& payloads,
+               MonitorId monitor_id = 0);
 
   [[nodiscard]] EncoderCapabilities get_capabilities() const override;
   void handle_rate_target(PayloadRate target) override;
@@ -19,6 +20,7 @@ class TraceEncoder final : public FrameSource {
   [[nodiscard]] Duration get_next_tick() const override;
   [[nodiscard]] bool defer_tick(FrameRate max_frame_rate) override;
   [[nodiscard]] SourceFrame encode_frame(FrameIndex index) override;
+  [[nodiscard]] const TraceTick& get_trace_tick() const { return player_.get_tick(); }
 
  private:
   /// What arrived between two ticks.

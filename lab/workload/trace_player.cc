@@ -5,16 +5,25 @@
 #include "lab/workload/hashing.h"
 
 namespace vuora {
+namespace {
 
-TracePlayer::TracePlayer(const Scenario& scenario, const SessionPlan& session)
+std::uint64_t derive_monitor_seed(std::string_view label, const Scenario& scenario, const SessionPlan& session,
+                                  MonitorId monitor_id) {
+  return derive_seed(label, {scenario.seed, session.session_id + (std::uint64_t{monitor_id} << 32)});
+}
+
+}  // namespace
+
+TracePlayer::TracePlayer(const Scenario& scenario, const SessionPlan& session, MonitorId monitor_id)
     : group_index_(session.group_index),
+      monitor_id_(monitor_id),
       is_aligned_(scenario.groups[group_index_].aligned),
-      offset_seed_(derive_seed("trace_offset", {scenario.seed, session.session_id})),
+      offset_seed_(derive_monitor_seed("trace_offset", scenario, session, monitor_id)),
       pending_events_(scenario.events) {
   const Group& group = scenario.groups[group_index_];
   select_trace(*group.trace, group.size_scale);
   const double phase =
-      is_aligned_ ? 0 : to_unit_interval(derive_seed("frame_phase", {scenario.seed, session.session_id}));
+      is_aligned_ ? 0 : to_unit_interval(derive_monitor_seed("frame_phase", scenario, session, monitor_id));
   load_tick(from_seconds(phase * to_seconds(get_frame_interval())), get_frame_interval());
 }
 
@@ -42,7 +51,7 @@ void TracePlayer::load_tick(Duration time, Duration interval) {
   tick_ = {.time = time, .interval = interval};
   for (; !pending_events_.empty() && pending_events_[0].time <= time; pending_events_ = pending_events_.subspan(1)) {
     const Event& event = pending_events_[0];
-    if (event.group_index != group_index_) continue;
+    if (event.group_index != group_index_ || event.monitor_id.value_or(monitor_id_) != monitor_id_) continue;
     if (event.action == Action::set_trace) select_trace(*event.trace, event.size_scale);
     if (event.action == Action::force_keyframe) tick_.forced_keyframe_size = event.keyframe_size;
   }

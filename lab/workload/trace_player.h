@@ -20,7 +20,7 @@ struct TraceTick {
 class TracePlayer {
  public:
   /// `scenario` must outlive the player.
-  TracePlayer(const Scenario& scenario, const SessionPlan& session);
+  TracePlayer(const Scenario& scenario, const SessionPlan& session, MonitorId monitor_id = 0);
 
   [[nodiscard]] const TraceTick& get_tick() const { return tick_; }
   void advance_tick();
@@ -32,6 +32,7 @@ class TracePlayer {
   void load_tick(Duration time, Duration interval);
 
   std::size_t group_index_;
+  MonitorId monitor_id_;
   bool is_aligned_;
   std::uint64_t offset_seed_;
   std::span<const Event> pending_events_;

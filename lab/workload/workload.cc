@@ -8,6 +8,7 @@
 #include "lab/records/frame_file.h"
 #include "lab/records/run_directory.h"
 #include "lab/workload/clip_player.h"
+#include "lab/workload/monitor_encoders.h"
 #include "lab/workload/scripted_client.h"
 #include "lab/workload/scripted_desktop.h"
 #include "lab/workload/trace_encoder.h"
@@ -70,6 +71,7 @@ class DesktopWorkload final : public Workload {
  private:
   std::unique_ptr<FrameSource> create_frame_source(const SessionPlan& session) {
     const Group& group = state_.scenario.groups[session.group_index];
+    if (group.monitor_count > 1) return std::make_unique<MonitorEncoders>(state_.scenario, session, payloads_);
     if (group.trace) return std::make_unique<TraceEncoder>(state_.scenario, session, payloads_);
     const Clip& clip = clips_.try_emplace(group.video, group.video).first->second;
     const FrameIndex first_index = state_.resume_points.at(session.session_id).next_frame_index;

@@ -42,16 +42,28 @@ def build_with_released_header(prefix, source_directory, directory):
     run_program("cc", source_directory / "echo.c", library_path, "-o", directory / "echo", *flags)
 
 
+def run_example(program, fleet):
+    directory = program.parent
+    (gateway,) = fleet.start_gateways(1)
+    run_vuora("token", "--key-file", fleet.directory / "cluster.key", "--session", 1, "--output-directory", directory)
+    roles = ("desktop", "client")
+    addresses = [gateway.settings[f"{role}_bind"] for role in roles]
+    tokens = {f"VUORA_{role.upper()}_TOKEN": (directory / f"{role}.token").read_text() for role in roles}
+    return run_program(program, *addresses, env=os.environ | tokens, cwd=directory).stdout
+
+
 @pytest.mark.parametrize("build_example", [build_with_cmake, build_with_pkg_config, build_with_released_header])
 def test_installed_example_runs_a_session(build_example, prefix, fleet, tmp_path):
     build_example(prefix, prefix / "share/doc/vuora/examples", tmp_path)
-    (gateway,) = fleet.start_gateways(1)
-    run_vuora("token", "--key-file", fleet.directory / "cluster.key", "--session", 1, "--output-directory", tmp_path)
-    roles = ("desktop", "client")
-    addresses = [gateway.settings[f"{role}_bind"] for role in roles]
-    tokens = {f"VUORA_{role.upper()}_TOKEN": (tmp_path / f"{role}.token").read_text() for role in roles}
-    output = run_program(tmp_path / "echo", *addresses, env=os.environ | tokens, cwd=tmp_path).stdout
-    assert "shown: login:\nshown: hello\n" in output
+    assert "shown: login:\nshown: hello\n" in run_example(tmp_path / "echo", fleet)
+
+
+def test_call_example_carries_monitors_camera_audio_and_cursor_shape(prefix, fleet, tmp_path):
+    build_with_cmake(prefix, prefix / "share/doc/vuora/examples", tmp_path)
+    output = run_example(tmp_path / "call", fleet)
+    for line in ("monitor 0: picture", "monitor 1: picture", "camera: shown", "cursor shape: 16384 bytes"):
+        assert line in output
+    assert int(re.search(r"audio: 5 bytes, (\d+) ms old", output)[1]) >= 20
 
 
 def test_fetch_content_provides_the_installed_target_name_and_only_the_library(tmp_path):

@@ -4,6 +4,7 @@ import {
   CHANNEL_BUFFER_SIZE,
   CHANNEL_COUNT,
   type FrameOutcome,
+  MAX_MONITOR_COUNT,
   type SessionHandlers,
   type SessionOptions,
   type SessionStatistics,
@@ -131,9 +132,10 @@ export class ClientSession {
     return this.#callWorker("submitCameraFrame", copyData(data), isKeyframe, convertCaptureTime(captureTimeMs));
   }
 
-  /** The decoder has failed: frames are lost as `reference_lost` until the keyframe that this requests. */
-  async requestKeyframe(): Promise<void> {
-    return this.#callWorker("requestKeyframe");
+  /** The decoder of one monitor, or of all, has failed: its frames are `reference_lost` until the requested keyframe. */
+  async requestKeyframe(monitorId?: number): Promise<void> {
+    if (monitorId !== undefined) requireInteger("monitorId", monitorId, MAX_MONITOR_COUNT - 1);
+    return this.#callWorker("requestKeyframe", monitorId);
   }
 
   /** Tells the encoder how many frames per second the decoder sustains. 0 is no limit. */

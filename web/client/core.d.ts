@@ -19,7 +19,14 @@ export interface Transport {
 
 export interface CoreObserver {
   handleState(state: SessionState, gatewayId: number, epoch: number, cause: string): void;
-  handleFrame(index: number, lossReason: string | null, data: Bytes, isKeyframe: boolean, ageMs: number): void;
+  handleFrame(
+    index: number,
+    lossReason: string | null,
+    data: Bytes,
+    isKeyframe: boolean,
+    ageMs: number,
+    monitorId: number | null,
+  ): void;
   handleCursor(data: Bytes): void;
   handleCursorShape(data: Bytes): void;
   handleAudio(index: number, data: Bytes, ageMs: number): void;
@@ -48,6 +55,7 @@ export interface CoreClient extends StreamHandlers {
   getCameraTarget(): Result<CameraTarget>;
   submitCameraFrame(data: Uint8Array, isKeyframe: boolean, ageMs: number): Result<number>;
   requestKeyframe(): Result<void>;
+  requestMonitorKeyframe(monitorId: number): Result<void>;
   setMaxFrameRate(framesPerSecond: number): Result<void>;
   writeChannel(channel: number, data: Uint8Array): Result<number>;
   readChannel(channel: number, maxSize: number): Result<Bytes>;

@@ -1,5 +1,6 @@
 /** The largest cursor update, input event or audio message, in bytes. */
 export const MAX_MESSAGE_SIZE = 1024;
+export const MAX_MONITOR_COUNT = 16;
 /** Reliable channels are numbered from 0, and all are always open. */
 export const CHANNEL_COUNT = 16;
 /** A channel holds this many unacknowledged bytes at its writer, and as many unread bytes at its reader. */
@@ -28,6 +29,8 @@ export interface FrameOutcome {
   isKeyframe: boolean;
   /** From the capture to this callback, if `data` is not empty. */
   ageMs: number;
+  /** Each monitor needs its own decoder. Null for a static tick, and for a lost frame of which only the index is known. */
+  monitorId: number | null;
 }
 
 /** What a camera's encoder should make of its next picture. */

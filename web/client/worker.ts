@@ -28,9 +28,9 @@ function sendEvent<Name extends HandlerName>(
 
 const observer: CoreObserver = {
   handleState: (state, gatewayId, epoch, cause) => sendEvent("handleEvent", [{ state, gatewayId, epoch, cause }]),
-  handleFrame(index, lossReason, view, isKeyframe, ageMs) {
+  handleFrame(index, lossReason, view, isKeyframe, ageMs, monitorId) {
     const data = view.slice();
-    sendEvent("handleFrame", [{ index, lossReason, data, isKeyframe, ageMs }], data);
+    sendEvent("handleFrame", [{ index, lossReason, data, isKeyframe, ageMs, monitorId }], data);
   },
   handleCursor: (view) => sendEvent("handleCursor", [view.slice()]),
   handleCursorShape: (view) => sendEvent("handleCursorShape", [view.slice()]),
@@ -79,7 +79,8 @@ const methods: { [Name in MethodName]: MaybeAsync<WorkerMethods[Name]> } = {
   getCameraTarget: () => finishCall(client.getCameraTarget()),
   submitCameraFrame: (data, isKeyframe, captureTimeMs) =>
     finishCall(client.submitCameraFrame(data, isKeyframe, getSharedTime() - captureTimeMs)),
-  requestKeyframe: () => finishCall(client.requestKeyframe()),
+  requestKeyframe: (monitorId) =>
+    finishCall(monitorId === undefined ? client.requestKeyframe() : client.requestMonitorKeyframe(monitorId)),
   setMaxFrameRate: (framesPerSecond) => finishCall(client.setMaxFrameRate(framesPerSecond)),
   writeChannel: (channel, data) => finishCall(client.writeChannel(channel, data)),
   readChannel: (channel, maxSize) => finishCall(client.readChannel(channel, maxSize)),

@@ -10,7 +10,7 @@ export interface WorkerMethods {
   sendAudio(data: Uint8Array, captureTimeMs: number): void;
   getCameraTarget(): CameraTarget;
   submitCameraFrame(data: Uint8Array, isKeyframe: boolean, captureTimeMs: number): number;
-  requestKeyframe(): void;
+  requestKeyframe(monitorId: number | undefined): void;
   setMaxFrameRate(framesPerSecond: number): void;
   writeChannel(channel: number, data: Uint8Array): number;
   readChannel(channel: number, maxSize: number): Bytes;

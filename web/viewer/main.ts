@@ -39,7 +39,9 @@ async function runViewer(link: SessionLink, token: string): Promise<void> {
       status.handleEvent(event);
       if (event.state === "closed") stopMicrophone();
     },
-    handleFrame: (outcome) => picture.handleFrame(outcome),
+    handleFrame(outcome) {
+      if (!outcome.monitorId) picture.handleFrame(outcome); // The viewer shows only the first monitor.
+    },
     handleCursor: (data) => cursor.handlePosition(data),
     handleCursorShape: (data) => cursor.handleShape(data),
     handleAudio: (_index, data) => speaker.handlePacket(data),
@@ -52,7 +54,7 @@ async function runViewer(link: SessionLink, token: string): Promise<void> {
   const session = await ClientSession.open({ token, gateways: link.gateways, secret: link.secret, ...handlers });
   const picture = new Picture(
     canvas,
-    () => void session.requestKeyframe().catch(ignoreClosedError),
+    () => void session.requestKeyframe(0).catch(ignoreClosedError),
     () => status.updateStatus(),
   );
   const status: StatusDisplay = new StatusDisplay(picture);

@@ -179,6 +179,10 @@ class BrowserClient {
     return capture_result([&] { get_open_session().request_keyframe(get_browser_time()); });
   }
 
+  JsValue request_monitor_keyframe(std::uint32_t monitor_id) {
+    return capture_result([&] { get_open_session().request_monitor_keyframe(monitor_id, get_browser_time()); });
+  }
+
   JsValue set_max_frame_rate(FrameRate frame_rate) {
     return capture_result([&] { get_open_session().set_max_frame_rate(frame_rate); });
   }
@@ -285,6 +289,7 @@ EMSCRIPTEN_BINDINGS(vuora) {
       .function("getCameraTarget", &BrowserClient::get_camera_target)
       .function("submitCameraFrame", &BrowserClient::submit_camera_frame)
       .function("requestKeyframe", &BrowserClient::request_keyframe)
+      .function("requestMonitorKeyframe", &BrowserClient::request_monitor_keyframe)
       .function("setMaxFrameRate", &BrowserClient::set_max_frame_rate)
       .function("writeChannel", &BrowserClient::write_channel)
       .function("readChannel", &BrowserClient::read_channel)

@@ -30,7 +30,8 @@ class JsObserver final : public ClientObserver {
     const JsValue reason =
         outcome.loss_reason ? JsValue(std::string(get_enum_name(*outcome.loss_reason))) : JsValue::null();
     observer_.call<void>("handleFrame", static_cast<double>(outcome.index), reason, view_as_js_array(outcome.payload),
-                         outcome.is_keyframe, to_milliseconds(outcome.age));
+                         outcome.is_keyframe, to_milliseconds(outcome.age),
+                         outcome.monitor_id ? JsValue(int{*outcome.monitor_id}) : JsValue::null());
   }
 
   void handle_cursor(ByteView payload, Timestamp /*now*/) override {

@@ -305,14 +305,15 @@ struct ClientStatus {
 
 /// How well a gateway serves one client. It encodes in one byte.
 struct ServiceCondition {
-  bool is_degraded = false;                                 // The gateway.
+  bool is_degraded = false;                  // The gateway.
   Bottleneck bottleneck = Bottleneck::none;  // In the last whole second.
 
   using Packed = std::uint32_t;
 
   [[nodiscard]] Packed pack_members() const { return (static_cast<Packed>(bottleneck) * 2) + (is_degraded ? 1 : 0); }
   [[nodiscard]] static ServiceCondition unpack_members(Packed packed) {
-    return {packed % 2 != 0, packed / 2 < kEnumSize<Bottleneck> ? static_cast<Bottleneck>(packed / 2) : Bottleneck::none};
+    return {packed % 2 != 0,
+            packed / 2 < kEnumSize<Bottleneck> ? static_cast<Bottleneck>(packed / 2) : Bottleneck::none};
   }
 };
 

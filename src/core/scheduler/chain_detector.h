@@ -4,7 +4,7 @@
 
 namespace vuora {
 
-/// Infers from a flow's descriptors that it has several reference chains, such as one for each monitor. A keyframe
+/// Infers from a flow's descriptors that it has several reference chains that no monitor id tells apart. A keyframe
 /// replaces only the frames of its own chain, and does not name that chain.
 class ChainDetector {
  public:

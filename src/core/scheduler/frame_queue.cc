@@ -1,5 +1,7 @@
 #include "core/scheduler/frame_queue.h"
 
+#include <span>
+
 #include "core/protocol/smoothness.h"
 
 namespace vuora {
@@ -193,6 +195,80 @@ void FrameQueue::admit_planned_recovery_frame(const Entry& entry, const ServiceF
   if (forecast.started_size + entry.size <= service) discard_frames(LossReason::superseded, now);
 }
 
+void FrameQueue::push_monitor_frame(Frame frame, WireBytes size, bool is_granted, const ServiceForecast& forecast) {
+  const FrameDescriptor descriptor = frame.descriptor;
+  Entry entry{std::move(frame), size, is_granted, is_granted};
+  expire_frames(forecast.now);
+  references_.add_frame(descriptor, monitors_->add_frame(descriptor));
+  const bool is_decodable = references_.is_decodable(descriptor.index);
+  if (!is_decodable || forecast.now >= entry.frame.send_deadline) {
+    discard_frame(entry.frame, is_decodable ? LossReason::deadline_expired : LossReason::reference_lost, forecast.now);
+    return;
+  }
+  if (descriptor.is_keyframe() || is_granted) supersede_monitor_frames(entry, forecast);
+  size_ += size;
+  if (is_granted) answer_size_ += size;
+  entries_.push_back(std::move(entry));
+  shed_monitor_frames(forecast);
+}
+
+void FrameQueue::supersede_monitor_frames(const Entry& entry, const ServiceForecast& forecast) {
+  const FrameDescriptor& descriptor = entry.frame.descriptor;
+  const bool replaces_started = descriptor.is_keyframe() && started_monitor_id_ == descriptor.monitor_id &&
+                                replaces_started_frame(entry, forecast);
+  const Timestamp finish_time = predict_start_time(forecast) + (size_ + entry.size) / forecast.rate;
+  if (!replaces_started && excess_monitor_id_ != descriptor.monitor_id &&
+      finish_time <= descriptor.capture_time + kSmoothPictureAge) {
+    return;
+  }
+  for (std::size_t index = entries_.size(); index-- > 0;) {
+    if (entries_[index].frame.descriptor.monitor_id != descriptor.monitor_id) continue;
+    discard_frame(remove_entry(entries_.begin() + static_cast<std::ptrdiff_t>(index)), LossReason::superseded,
+                  forecast.now);
+    index = std::min(index, entries_.size());
+  }
+  if (replaces_started) observer_.abandon_started_frame(started_index_, LossReason::superseded, forecast.now);
+}
+
+Timestamp FrameQueue::predict_finish_time(const ServiceForecast& forecast) const {
+  Timestamp time = predict_start_time(forecast);
+  for (const Entry& entry : std::span(entries_).first(entries_.size() - 1)) {
+    time = std::max(time, std::min(time + entry.size / forecast.rate, entry.frame.send_deadline));
+  }
+  return time + entries_.back().size / forecast.rate;
+}
+
+void FrameQueue::shed_monitor_frames(const ServiceForecast& forecast) {
+  const FrameIndex new_index = entries_.back().frame.descriptor.index;
+  excess_monitor_id_.reset();
+  while (!is_empty() && entries_.back().frame.descriptor.index == new_index) {
+    const Entry& last = entries_.back();
+    const Duration slack = last.frame.send_deadline - predict_finish_time(forecast);
+    const bool is_full = entries_.size() > kMaxFrameCount;
+    if (slack >= kStallMargin && !is_full) return;
+    std::array<WireBytes, kMaxMonitorCount> sizes{};  // Without the answers to grants.
+    for (const Entry& entry : entries_) {
+      if (!entry.is_granted || is_full) sizes[entry.frame.descriptor.monitor_id] += entry.size;
+    }
+    const auto heaviest_id = static_cast<MonitorId>(std::ranges::max_element(sizes) - sizes.begin());
+    // Small frames are not worth a recovery each, only to make room for an answer that is too large.
+    if (sizes[heaviest_id] * 4 < last.size) return;
+    const auto victim = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
+      return entry.frame.descriptor.monitor_id == heaviest_id && (!entry.is_granted || is_full);
+    });
+    // An overloaded flow is owed its share, so it keeps what it needs to send until the encoder answers.
+    const Timestamp idle_time = predict_start_time(forecast) + (size_ - victim->size) / forecast.rate;
+    const bool is_mandatory =
+        (forecast.is_overloaded && idle_time < std::min(forecast.answer_time, last.frame.send_deadline)) ||
+        (entries_.size() == 1 && last.frame.descriptor.is_keyframe());
+    if (!is_full && (slack >= kReplacementMargin || is_mandatory)) {
+      if (forecast.is_overloaded) excess_monitor_id_ = heaviest_id;
+      return;
+    }
+    discard_frame(remove_entry(std::prev(victim.base())), LossReason::shed, forecast.now);
+  }
+}
+
 std::optional<Frame> FrameQueue::pop_frame(Timestamp now) {
   expire_frames(now);
   if (is_empty()) return std::nullopt;
@@ -200,6 +276,7 @@ std::optional<Frame> FrameQueue::pop_frame(Timestamp now) {
   Frame frame = remove_entry(entries_.begin());
   started_index_ = frame.descriptor.index;
   started_deadline_ = frame.send_deadline;
+  started_monitor_id_ = frame.descriptor.monitor_id;
   return frame;
 }
 

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "core/base/prefetch.h"
 #include "core/scheduler/chain_detector.h"
-#include "core/scheduler/reference_tracker.h"
+#include "core/scheduler/monitor_chains.h"
 
 namespace vuora {
 
@@ -51,6 +52,15 @@ class FrameQueue {
 
   /// Queues or discards a frame whose index exceeds all earlier ones. `is_granted` marks the answer to a grant.
   void push_frame(Frame frame, WireBytes size, bool is_granted, const ServiceForecast& forecast);
+  /// From now on, a frame replaces only frames of its own monitor, and the monitor with the most queued bytes is shed.
+  /// push_monitor_frame then replaces push_frame.
+  void track_monitors() { monitors_ = std::make_unique<MonitorChains>(references_); }
+  void push_monitor_frame(Frame frame, WireBytes size, bool is_granted, const ServiceForecast& forecast);
+  /// As needs_recovery, for one monitor.
+  [[nodiscard]] bool needs_recovery(MonitorId monitor_id) const {
+    return excess_monitor_id_ == monitor_id || !monitors_->is_decodable(monitor_id);
+  }
+  void set_broken_chain(bool is_broken) { has_broken_chain_ = is_broken; }
   /// Returns the next frame to start.
   [[nodiscard]] std::optional<Frame> pop_frame(Timestamp now);
 
@@ -81,7 +91,7 @@ class FrameQueue {
   [[nodiscard]] bool drains_before_answer(const ServiceForecast& forecast) const;
   /// `forecast.plan` must be set.
   [[nodiscard]] UsefulBacklog find_useful_backlog(const ServiceForecast& forecast) const;
-  [[nodiscard]] bool has_several_chains() const { return chains_.has_several_chains(); }
+  [[nodiscard]] bool has_several_chains() const { return monitors_ || chains_.has_several_chains(); }
   /// Returns whether the newest frame is undecodable or excess, so that the encoder must stop predicting from it.
   [[nodiscard]] bool needs_recovery() const {
     return first_excess_index_ || !is_decodable(references_.get_end_index() - 1);
@@ -113,6 +123,11 @@ class FrameQueue {
                                                                const ServiceForecast& forecast);
   /// Discards the frames that would expire, and the others too if `entry` can then finish.
   void admit_planned_recovery_frame(const Entry& entry, const ServiceForecast& forecast);
+  /// Returns when the last frame will finish, if each earlier one finishes or expires.
+  [[nodiscard]] Timestamp predict_finish_time(const ServiceForecast& forecast) const;
+  void supersede_monitor_frames(const Entry& entry, const ServiceForecast& forecast);
+  /// Sheds frames until the last one can finish, and chooses the monitor whose frames are excess.
+  void shed_monitor_frames(const ServiceForecast& forecast);
   Frame remove_entry(std::vector<Entry>::iterator position);
   void discard_frame(const Frame& frame, LossReason reason, Timestamp now);
 
@@ -125,6 +140,9 @@ class FrameQueue {
   Timestamp started_deadline_ = kNever;
   bool is_answer_started_ = false;  // The started frame has `continues_answer`.
   bool has_broken_chain_ = false;
+  MonitorId started_monitor_id_ = 0;
+  std::optional<MonitorId> excess_monitor_id_;
+  std::unique_ptr<MonitorChains> monitors_;
   ChainDetector chains_;
   ReferenceTracker references_;
 };

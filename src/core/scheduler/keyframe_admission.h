@@ -48,6 +48,8 @@ class KeyframeAdmission {
   /// Returns when the encoder's next keyframe of a storm is due, or kNever if there is no storm.
   [[nodiscard]] Timestamp predict_keyframe_time(Timestamp now) const;
   [[nodiscard]] bool obeys_budgets() const { return obeys_budgets_; }
+  [[nodiscard]] bool is_awaiting_answer() const { return state_ == State::granted; }
+  [[nodiscard]] PayloadBytes get_last_keyframe_size() const { return last_keyframe_size_; }
   [[nodiscard]] PayloadBytes get_budget() const { return budget_; }
 
  private:

@@ -21,8 +21,9 @@ class ReferenceTracker {
   }
 
   /// Adds a frame whose index is at least get_end_index. Skipped indexes are undecodable.
-  void add_frame(const FrameDescriptor& frame) {
-    const bool has_reference = frame.is_keyframe() || is_decodable(frame.get_reference_index());
+  /// `has_old_reference` is whether the caller knows the reference to be decodable, however old it is.
+  void add_frame(const FrameDescriptor& frame, bool has_old_reference = false) {
+    const bool has_reference = frame.is_keyframe() || has_old_reference || is_decodable(frame.get_reference_index());
     // After a long run of skipped indexes the reference leaves the window, and can no longer be invalidated.
     const std::uint16_t distance = frame.reference_distance < kMaxReferenceDistance ? frame.reference_distance : 0;
     const FrameIndex skipped_count = std::min(frame.index - end_index_, kMaxReferenceDistance);

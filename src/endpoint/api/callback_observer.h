@@ -123,7 +123,12 @@ class DesktopCallbackObserver final : public CallbackObserver<DesktopObserver, v
     const vuora_keyframe_grant converted_grant{.byte_budget = static_cast<std::size_t>(grant.byte_budget.count),
                                                .has_reference = grant.reference_index.has_value(),
                                                .reference_index = grant.reference_index.value_or(0)};
-    invoke_callback(get_config().handle_keyframe_grant, &converted_grant);
+    if (get_options().handle_monitor_grant != nullptr) {
+      invoke_callback(get_options().handle_monitor_grant, std::uint32_t{grant.monitor_id.value_or(0)},
+                      &converted_grant);
+    } else {
+      invoke_callback(get_config().handle_keyframe_grant, &converted_grant);
+    }
   }
 
   void handle_frames_lost(const LossNotice& notice, Timestamp /*now*/) override {
@@ -148,7 +153,14 @@ class ClientCallbackObserver final : public CallbackObserver<ClientObserver, vuo
   using CallbackObserver::CallbackObserver;
 
   void handle_frame_outcome(const FrameOutcome& outcome, Timestamp /*now*/) override {
-    const vuora_frame_outcome converted_outcome = convert_outcome(outcome);
+    if (get_options().handle_monitor_frame != nullptr) {
+      const vuora_frame_outcome converted_outcome = convert_outcome(outcome);
+      const std::uint32_t monitor_id = outcome.monitor_id ? *outcome.monitor_id : VUORA_UNKNOWN_MONITOR;
+      invoke_callback(get_options().handle_monitor_frame, monitor_id, &converted_outcome);
+      return;
+    }
+    const vuora_frame_outcome converted_outcome =
+        convert_outcome(outcome.monitor_id > 0 ? FrameOutcome{outcome.index, LossReason::encoder_skipped} : outcome);
     invoke_callback(get_config().handle_frame, &converted_outcome);
   }
 

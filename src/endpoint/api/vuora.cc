@@ -5,6 +5,7 @@
 
 #include "core/base/error.h"
 #include "core/base/invariant.h"
+#include "core/protocol/monitors.h"
 #include "endpoint/api/callback_observer.h"
 #include "endpoint/api/session_thread.h"
 #include "endpoint/state_file.h"
@@ -19,12 +20,14 @@ using namespace vuora;
 static_assert(VUORA_MAX_FRAME_SIZE == kMaxFrameSize.count && VUORA_MAX_MESSAGE_SIZE == kMaxApplicationMessageSize);
 static_assert(VUORA_CHANNEL_COUNT == kChannelCount && VUORA_CHANNEL_BUFFER_SIZE == kChannelBufferSize);
 static_assert(VUORA_MAX_CURSOR_SHAPE_SIZE == kMaxCursorShapeSize && VUORA_MAX_CAMERA_FRAME_SIZE == kMaxCameraFrameSize);
+static_assert(VUORA_MAX_MONITOR_COUNT == kMaxMonitorCount);
 
 struct vuora_session {  // NOLINT(readability-identifier-naming): the C API names it.
   Timestamp start_time;
   std::optional<StateFileWriter> state_file;
   std::unique_ptr<EndpointObserver> observer;
   std::variant<DesktopSession*, ClientSession*> endpoint;  // The loop owns it, so only a task may use it.
+  bool handles_monitor_grants = false;
   SessionStatistics final_statistics;
   ChannelCallback* channel_callback = nullptr;  // Part of `observer`.
   std::shared_ptr<ReliableChannels> channels;
@@ -219,6 +222,14 @@ void submit_desktop_frame(vuora_session& session, DesktopSession& desktop, const
   if (index != nullptr) *index = frame_index;
 }
 
+MonitorMask convert_monitor_mask(const vuora_session& session, std::uint32_t mask) {
+  if (mask > create_monitor_mask(kMaxMonitorCount)) {
+    throw InputError("monitor_mask must have only the lowest 16 bits set, got " + std::to_string(mask));
+  }
+  if (mask > 1 && !session.handles_monitor_grants) throw InputError("any monitor but 0 requires handle_monitor_grant");
+  return static_cast<MonitorMask>(mask);
+}
+
 /// Runs `task` where it may use the session's channels. Returns false if they have closed.
 bool access_channels(vuora_session* session, const std::function<void(Timestamp now)>& task) {
   bool is_open = false;
@@ -291,8 +302,16 @@ vuora_status open_desktop(const vuora_desktop_config* config, const auto& get_op
           Timestamp now) {
         const EncoderCapabilities encoder{.obeys_targets = !config->ignores_targets,
                                           .supports_reference_recovery = config->supports_reference_recovery};
-        return create_desktop_session(convert_config(**session, config->session, Role::desktop, options), encoder, io,
-                                      observer, now);
+        if (options.monitor_count > kMaxMonitorCount) {
+          throw InputError("monitor_count must be at most 16, got " + std::to_string(options.monitor_count));
+        }
+        (*session)->handles_monitor_grants = options.handle_monitor_grant != nullptr;
+        const MonitorMask monitors =
+            convert_monitor_mask(**session, create_monitor_mask(std::max(options.monitor_count, 1U)));
+        auto desktop = create_desktop_session(convert_config(**session, config->session, Role::desktop, options),
+                                              encoder, io, observer, now);
+        desktop->set_open_monitors(monitors);
+        return desktop;
       });
 }
 
@@ -352,25 +371,48 @@ vuora_status vuora_destroy_session(vuora_session* session) {
 }
 
 vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame, uint64_t* index) {
+  return vuora_submit_monitor_frame(session, 0, frame, index);
+}
+
+vuora_status vuora_submit_monitor_frame(vuora_session* session, uint32_t monitor_id, const vuora_frame* frame,
+                                        uint64_t* index) {
   return call_sender(session, [&](DesktopSession& desktop, Timestamp now) {
     require_pointer(frame, "frame");
     const Timestamp capture_time = convert_capture_time(frame->capture_time_ns, now);
     EncodedFrame encoded_frame{.payload = view_data(frame->data, frame->size),
                                .capture_time = capture_time,
-                               .is_keyframe = frame->is_keyframe};
+                               .is_keyframe = frame->is_keyframe,
+                               .monitor_id = convert_monitor_id(monitor_id)};
     if (frame->has_reference) encoded_frame.reference_index = frame->reference_index;
     submit_desktop_frame(*session, desktop, encoded_frame, index, now);
   });
 }
 
 vuora_status vuora_drop_frame(vuora_session* session, uint64_t* index) {
+  return vuora_drop_monitor_frame(session, 0, index);
+}
+
+vuora_status vuora_drop_monitor_frame(vuora_session* session, uint32_t monitor_id, uint64_t* index) {
   return call_sender(session, [&](DesktopSession& desktop, Timestamp now) {
-    submit_desktop_frame(*session, desktop, {.capture_time = now, .is_dropped = true}, index, now);
+    submit_desktop_frame(*session, desktop,
+                         {.capture_time = now, .is_dropped = true, .monitor_id = convert_monitor_id(monitor_id)}, index,
+                         now);
   });
 }
 
 vuora_status vuora_request_keyframe(vuora_session* session) {
   return call_sender(session, [](ClientSession& client, Timestamp now) { client.request_keyframe(now); });
+}
+
+vuora_status vuora_set_open_monitors(vuora_session* session, uint32_t monitor_mask) {
+  return call_sender(session, [&](DesktopSession& desktop, Timestamp /*now*/) {
+    desktop.set_open_monitors(convert_monitor_mask(*session, monitor_mask));
+  });
+}
+
+vuora_status vuora_request_monitor_keyframe(vuora_session* session, uint32_t monitor_id) {
+  return call_sender(session,
+                     [&](ClientSession& client, Timestamp now) { client.request_monitor_keyframe(monitor_id, now); });
 }
 
 vuora_status vuora_set_max_frame_rate(vuora_session* session, uint32_t frames_per_second) {

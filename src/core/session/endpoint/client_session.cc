@@ -1,5 +1,8 @@
 #include "core/session/endpoint/client_session.h"
 
+#include <bit>
+
+#include "core/protocol/monitors.h"
 #include "core/session/endpoint/camera_sender.h"
 #include "core/session/endpoint/cursor_shapes.h"
 #include "core/session/endpoint/desktop_search.h"
@@ -86,8 +89,12 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   void set_late_frame_display(bool is_enabled) override { sequencer_.set_late_frame_display(is_enabled); }
 
   void request_keyframe(Timestamp now) override {
-    // The request takes at least this long to reach the encoder, even on an asymmetric path.
-    sequencer_.request_keyframe(now + (connections_.get_round_trip() / 4));
+    sequencer_.request_keyframe(predict_request_time(now));
+    if (primary_ != nullptr) send_status(*primary_, now);
+  }
+
+  void request_monitor_keyframe(std::uint32_t monitor_id, Timestamp now) override {
+    sequencer_.request_monitor_keyframe(convert_monitor_id(monitor_id), predict_request_time(now));
     if (primary_ != nullptr) send_status(*primary_, now);
   }
 
@@ -107,6 +114,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
  private:
+  /// A request takes at least until then to reach the encoder, even on an asymmetric path.
+  [[nodiscard]] Timestamp predict_request_time(Timestamp now) const {
+    return now + (connections_.get_round_trip() / 4);
+  }
+
   void handle_role_message(ClientSideConnection& connection, const GatewayToClient& message, Timestamp now) override {
     if (const auto* peer_message = std::get_if<PeerMessage>(&message))
       handle_peer_message(connection, *peer_message, now);
@@ -297,6 +309,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
                      for (const LossNotice& notice : list.notices) sequencer_.add_notice(notice, now);
                    },
                    [&](const PathEstimate& path) { path_ = path; },
+                   [&](const OpenMonitors& open) {
+                     sequencer_.add_monitors(std::bit_width(open.monitors));
+                     picture_.set_open_monitors(open.monitors, now);
+                   },
                    [&](const GrantAnswer& answer) {
                      if (&connection == primary_) sequencer_.record_grant(answer.first_index);
                    },
@@ -396,7 +412,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     const auto plaintext = get_cipher().open_payload(SealContext::from_frame(*descriptor), sealed);
     if (plaintext) handle_authentic_sender(connection, plaintext->sender_id, now);
     if (!plaintext || plaintext->sender_id != get_cipher().get_selected_id()) {
-      sequencer_.add_notice({descriptor->index, 1, LossReason::authentication_failed}, now);
+      sequencer_.add_notice({descriptor->index, 1, LossReason::authentication_failed, descriptor->monitor_id}, now);
       return;
     }
     sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes}, now);
@@ -506,8 +522,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   void flush_audio_counts(ClientRecord& record) {
     const SessionStatistics counts = add_audio_statistics({});
-    record.downstream_audio.value.add_difference(counts.received_audio, std::exchange(flushed_received_audio_, counts.received_audio));
-    record.upstream_audio.value.add_difference(counts.sent_audio, std::exchange(flushed_sent_audio_, counts.sent_audio));
+    record.downstream_audio.value.add_difference(counts.received_audio,
+                                                 std::exchange(flushed_received_audio_, counts.received_audio));
+    record.upstream_audio.value.add_difference(counts.sent_audio,
+                                               std::exchange(flushed_sent_audio_, counts.sent_audio));
   }
 
   void retire_connection(ClientSideConnection& connection, Timestamp now) override {

@@ -41,6 +41,8 @@ class ClientSession : public Endpoint {
   virtual std::optional<std::uint64_t> send_input(ByteView payload, Timestamp now) = 0;
   /// The decoder has lost its state. Predicted frames are lost as `reference_lost` until a keyframe arrives.
   virtual void request_keyframe(Timestamp now) = 0;
+  /// The same for one monitor's decoder. Throws InputError unless `monitor_id` is under kMaxMonitorCount.
+  virtual void request_monitor_keyframe(std::uint32_t monitor_id, Timestamp now) = 0;
   /// Tells the encoder the frames per second that the decoder sustains. 0 is no limit.
   virtual void set_max_frame_rate(FrameRate frame_rate) = 0;
   /// States whether the application displays `late` frames that are decodable, which then need no replacement.

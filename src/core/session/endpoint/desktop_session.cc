@@ -7,6 +7,7 @@
 #include "core/session/endpoint/epoch_controller.h"
 #include "core/session/endpoint/frame_sender.h"
 #include "core/session/endpoint/input_receiver.h"
+#include "core/session/endpoint/open_monitors.h"
 #include "core/session/endpoint/session_base.h"
 #include "core/session/endpoint/stall_grant_timer.h"
 
@@ -46,6 +47,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
     set_ingest_time(now);
+    monitors_.record_frame(frame.monitor_id, !frame.payload.empty(), now);
     if (frame.is_keyframe && !is_closing()) epochs_.handle_keyframe(now);
     if (frame.is_keyframe) announce_grant_answer(frame.capture_time);
     const FrameIndex index = frames_.submit_frame(frame, now);
@@ -53,6 +55,11 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     losses_.report_losses(now);
     return index;
   }
+
+  void set_open_monitors(MonitorMask monitors) override {
+    if (monitors_.set_monitors(monitors)) announce_monitors();
+  }
+
   [[nodiscard]] FrameIndex get_next_frame_index() const override { return frames_.get_next_index(); }
   void handle_replacement(Timestamp now) override { request_close(CloseReason::replaced, now); }
 
@@ -76,7 +83,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   [[nodiscard]] SessionStatistics get_statistics() const override {
     SessionStatistics statistics = add_audio_statistics(add_connection_statistics(frames_.get_statistics()));
     statistics.rate_target = rate_target_;
-    statistics.frame_rate_target = frame_rate_target_;
+    statistics.frame_rate_target = monitors_.limit_frame_rate(rate_target_, frame_rate_target_);
     return statistics;
   }
 
@@ -168,8 +175,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   }
 
   void release_deferred_grant(Timestamp now) {
-    if (!deferred_grant_ || !can_send_frames() || is_grant_futile(now)) return;
-    if (const auto grant = std::exchange(deferred_grant_, std::nullopt)) handle_keyframe_grant(*primary_, *grant, now);
+    if (deferred_grants_.empty() || !can_send_frames() || is_grant_futile(now)) return;
+    for (const KeyframeGrant& grant : std::exchange(deferred_grants_, {})) handle_keyframe_grant(*primary_, grant, now);
   }
 
   void handle_epoch_start(DesktopSideConnection& connection, Activate activation, Timestamp now) override {
@@ -186,8 +193,18 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       defer_final_outcomes(true, frames_.get_client_next_index().value());
       activated_client_id_ = client_id;
     }
-    deferred_grant_.reset();
+    deferred_grants_.clear();
+    announce_monitors();
     start_sealed_traffic(now);
+  }
+
+  void announce_monitors() {
+    if (!monitors_.has_had_several()) return;
+    frames_.name_monitors();
+    if (primary_ == nullptr) return;
+    const OpenMonitors message{monitors_.get_monitors()};
+    primary_->send_message(message);
+    primary_->send_peer_message(PeerChannel::reliable, message);
   }
 
   /// Returns the predecessor's client, unless that has ended or another one has appeared. Requires `epoch_` to be 0.
@@ -266,30 +283,30 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   void handle_peer_message(const DesktopSideConnection& connection, const PeerMessage& peer_message, Timestamp now) {
     const auto message = Decoder(peer_message.payload).decode_value<ClientToDesktop>();
     if (!message || !connection.is_established()) return;
-    std::visit(Overloaded{[&](const KeyShare& share) {
-                            handle_key_share(share, now);
-                            if (primary_ != nullptr && !can_seal()) start_sealed_traffic(now);
-                          },
-                          [&](const SealedMessage& sealed) { handle_sealed_message(connection, sealed, now); },
-                          [&](const FailureReport& report) {
-                            if (epoch_ == 0) path_.restore_copy(report.path);
-                            epochs_.handle_failure_report(report, now);
-                          },
-                          [](UnknownMessage /*message*/) {}, [&](const ClientEnd& end) { handle_client_end(end); },
-                          [&](const InterruptedFrames& frames) {
-                            for (const LossNotice& notice : frames.notices) losses_.record_loss(notice);
-                          },
-                          [&](const DesktopReplaced& replaced) {
-                            if (replaced.instance_id == get_instance_id()) request_close(CloseReason::replaced, now);
-                          },
-                          [&](const ClientReplaced& replaced) {
-                            epochs_.handle_client_replacement(replaced.instance_id, now);
-                          },
-                          [&](const KeyframeRequestEnd& end) {
-                            if (&connection == primary_ && grant_index_ < end.request_index)
-                              grant_keyframe(kMaxFrameSize, now);
-                          }},
-               *message);
+    std::visit(
+        Overloaded{
+            [&](const KeyShare& share) {
+              handle_key_share(share, now);
+              if (primary_ != nullptr && !can_seal()) start_sealed_traffic(now);
+            },
+            [&](const SealedMessage& sealed) { handle_sealed_message(connection, sealed, now); },
+            [&](const FailureReport& report) {
+              if (epoch_ == 0) path_.restore_copy(report.path);
+              epochs_.handle_failure_report(report, now);
+            },
+            [](UnknownMessage /*message*/) {}, [&](const ClientEnd& end) { handle_client_end(end); },
+            [&](const InterruptedFrames& frames) {
+              for (const LossNotice& notice : frames.notices) losses_.record_loss(notice);
+            },
+            [&](const DesktopReplaced& replaced) {
+              if (replaced.instance_id == get_instance_id()) request_close(CloseReason::replaced, now);
+            },
+            [&](const ClientReplaced& replaced) { epochs_.handle_client_replacement(replaced.instance_id, now); },
+            [&](const KeyframeRequestEnd& end) {
+              if (&connection == primary_ && grant_index_ < end.request_index && !monitors_.has_had_several())
+                grant_keyframe(kMaxFrameSize, now);
+            }},
+        *message);
   }
 
   void handle_role_content(const SealedContent& content, Timestamp now) override {
@@ -343,10 +360,12 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     }
   }
 
-  void handle_keyframe_grant(const DesktopSideConnection& connection, const KeyframeGrant& grant, Timestamp now) {
+  void handle_keyframe_grant(const DesktopSideConnection& connection, const KeyframeGrant& grant, Timestamp now,
+                             MonitorMask candidates = create_monitor_mask(kMaxMonitorCount)) {
     if (&connection != primary_ || is_close_requested()) return;
     if (!can_send_frames() || is_grant_futile(now)) {
-      deferred_grant_ = grant;
+      std::erase_if(deferred_grants_, [&](const KeyframeGrant& other) { return other.monitor_id == grant.monitor_id; });
+      deferred_grants_.push_back(grant);
       if (frames_.is_awaiting_position()) primary_->send_probe(now);
       return;
     }
@@ -355,7 +374,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     grant_time_ = now;
     frames_.handle_keyframe_grant();
     epochs_.handle_keyframe_grant(now);
-    observer_.handle_keyframe_grant(connection.limit_grant(grant), now);
+    monitors_.divide_grant(connection.limit_grant(grant), candidates,
+                           [&](const KeyframeGrant& part) { observer_.handle_keyframe_grant(part, now); });
   }
 
   /// The client cannot tell that the encoder has had its request from a `capture_time` before the grant, or just after
@@ -363,7 +383,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   void announce_grant_answer(Timestamp capture_time) {
     const std::optional<GrantAnswer> answer = std::exchange(grant_answer_, std::nullopt);
     const Timestamp ambiguous_end_time = std::exchange(keyframe_capture_time_, capture_time) + kMaxAnswerSpread;
-    if (answer && primary_ != nullptr && capture_time < std::max(grant_time_, ambiguous_end_time)) {
+    if (answer && primary_ != nullptr && !monitors_.has_had_several() &&
+        capture_time < std::max(grant_time_, ambiguous_end_time)) {
       primary_->send_peer_message(PeerChannel::control, *answer);
     }
   }
@@ -481,7 +502,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     }
     frames_.handle_timeout(now);
     const std::optional<KeyframeGrant> grant = stall_grants_.poll_grant(now);
-    if (grant && primary_ != nullptr) handle_keyframe_grant(*primary_, *grant, now);
+    if (grant && primary_ != nullptr)
+      handle_keyframe_grant(*primary_, *grant, now, monitors_.find_active_monitors(now));
     const std::optional<InputAcknowledgment> acknowledgment = input_.handle_timeout(now);
     if (acknowledgment) send_sealed_message(PeerChannel::control, *acknowledgment, now);
     handle_channel_timeout(now);
@@ -495,14 +517,15 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   WallTime start_wall_time_;
   LossReporter losses_;
   FrameSender frames_;
+  OpenMonitorSet monitors_;
   StallGrantTimer stall_grants_;
   InputReceiver input_;
   EpochController epochs_;
   CarriedPath path_;
   std::optional<std::uint64_t> activated_client_id_;  // Until that client has ended, or has its FinalOutcomes.
-  std::optional<KeyframeGrant> deferred_grant_;  // It arrived before the client's key share or position, or was futile.
-  std::optional<Timestamp> end_time_;            // Of the first SessionEnd.
-  bool has_contact_after_end_ = false;           // The client has reported since SessionEnd could have reached it.
+  std::vector<KeyframeGrant> deferred_grants_;  // They preceded the client's key share or position, or were futile.
+  std::optional<Timestamp> end_time_;           // Of the first SessionEnd.
+  bool has_contact_after_end_ = false;          // The client has reported since SessionEnd could have reached it.
   std::optional<Timestamp> end_repeat_time_;
   std::optional<Timestamp> client_search_deadline_;
   std::optional<GrantAnswer> grant_answer_;  // For the newest grant, until the next keyframe.

@@ -10,7 +10,7 @@ class ReliableChannels;
 class DesktopObserver : public EndpointObserver {
  public:
   virtual void handle_rate_target(PayloadRate target, Timestamp now) = 0;
-  /// The first grant also tells the application to start capturing.
+  /// The first grant also tells the application to start capturing. Each names its monitor.
   virtual void handle_keyframe_grant(const KeyframeGrant& grant, Timestamp now) = 0;
   /// Frames that the desktop or a gateway discarded, or that an interruption lost. Each is reported once.
   virtual void handle_frames_lost(const LossNotice& notice, Timestamp now) = 0;
@@ -26,15 +26,19 @@ struct EncodedFrame {
   ByteView payload;  // Empty for a tick that the encoder skipped.
   Timestamp capture_time;
   bool is_keyframe = false;
-  std::optional<FrameIndex> reference_index;  // By default, the last frame that was not skipped.
+  std::optional<FrameIndex> reference_index;  // By default, the monitor's last frame that was not skipped.
   bool is_dropped = false;                    // The payload is empty although the screen changed.
+  MonitorId monitor_id = 0;
 };
 
 /// The owner of a session: it numbers the frames, chooses the gateway and raises the epoch.
 class DesktopSession : public Endpoint {
  public:
   /// Gives the frame the next index and returns it. A frame that cannot be sent is reported lost at both ends.
+  /// Throws InputError if its monitor is not open.
   virtual FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) = 0;
+  /// At first, only monitor 0 is open. A monitor that opens gets a grant. Throws InputError if `monitors` is 0.
+  virtual void set_open_monitors(MonitorMask monitors) = 0;
   [[nodiscard]] virtual FrameIndex get_next_frame_index() const = 0;
   /// Closes as `replaced`, for a driver that has learned of an active successor before any gateway has reported it.
   virtual void handle_replacement(Timestamp now) = 0;

@@ -84,8 +84,8 @@ struct SessionEvent {
 
 /// A client's current view of its link to the primary. It is zero while there is none.
 struct LinkStatistics {
-  Duration round_trip{};                                    // With queues.
-  double loss_fraction = 0;                                 // Of the downstream datagrams, before repair.
+  Duration round_trip{};     // With queues.
+  double loss_fraction = 0;  // Of the downstream datagrams, before repair.
   Bottleneck bottleneck = Bottleneck::none;
 };
 

@@ -61,7 +61,7 @@ void FrameSender::adopt_predecessor_position(const FramePositionStore& position)
   if (end_index == 0) return;
   store_.save_client_id(position.get_client_id());
   if (end_index <= next_index_) return;
-  last_encoded_index_.reset();
+  last_encoded_indexes_ = {};
   next_index_ = std::max(next_index_, end_index - std::min(end_index, FramePositionStore::kHistoryLength));
   for (; next_index_ < end_index; ++next_index_) {
     const bool is_skipped = position.is_skipped(next_index_);
@@ -74,7 +74,8 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
   if (std::exchange(has_running_predecessor_, false) && (!undelivered_index_ || is_awaiting_position())) {
     skip_predecessor_indexes();
   }
-  const FrameDescriptor descriptor{next_index_, compute_reference_distance(frame), std::min(frame.capture_time, now)};
+  const FrameDescriptor descriptor{next_index_, compute_reference_distance(frame), std::min(frame.capture_time, now),
+                                   frame.monitor_id};
   const std::optional<LossReason> loss_reason = find_loss_reason(frame, descriptor);
   const PayloadBytes size{std::ssize(frame.payload)};
   ++next_index_;
@@ -82,7 +83,7 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
   submit_times_.push_back(now);
   ++statistics_.frame_count;
   statistics_.frame_bytes += size;
-  if (!frame.payload.empty()) last_encoded_index_ = descriptor.index;
+  if (!frame.payload.empty()) last_encoded_indexes_.at(frame.monitor_id) = descriptor.index;
   if (frame.is_keyframe && std::exchange(is_keyframe_granted_, false)) last_keyframe_size_ = size;
 
   // No other frame would join the batch of an encoder that obeys its frame rate target.
@@ -158,7 +159,7 @@ void FrameSender::end_epoch(LossReason interruption_reason) {
       std::min(undelivered_index_.value(), queue_.empty() ? next_index_ : queue_.front().descriptor.index);
   reporter_.mark_interrupted();
   for (const WaitingFrame& frame : queue_) {
-    discard_frame(frame.descriptor.index, frame.loss_reason.value_or(interruption_reason));
+    discard_frame(frame.descriptor, frame.loss_reason.value_or(interruption_reason));
   }
   queue_.clear();
   queued_size_ = 0;
@@ -176,7 +177,7 @@ void FrameSender::handle_gateway_notice(const LossNotice& notice, bool has_flow,
     reporter_.record_disputed_loss(notice, now);
     return;
   }
-  losses_.add_notice(notice);
+  losses_.add_range(notice.first_index, notice.get_end_index(), notice.reason);
   reporter_.record_loss(notice);
 }
 
@@ -202,7 +203,7 @@ void FrameSender::handle_client_change(Timestamp now) {
 void FrameSender::acknowledge_outcomes(FrameIndex index) {
   if (index > next_index_ && index <= Decoder::kMaxMagnitude) {
     next_index_ = index;
-    last_encoded_index_.reset();
+    last_encoded_indexes_ = {};
   }
   client_next_index_ = std::max(client_next_index_.value_or(0), std::min(index, next_index_));
   if (has_client_reported_) losses_.erase_before(*client_next_index_);
@@ -250,7 +251,8 @@ std::optional<LossReason> FrameSender::find_loss_reason(const EncodedFrame& fram
 
 /// Returns 0 for a keyframe, and for a frame whose reference is not an earlier frame.
 std::uint32_t FrameSender::compute_reference_distance(const EncodedFrame& frame) const {
-  const FrameIndex reference_index = frame.reference_index.value_or(last_encoded_index_.value_or(next_index_));
+  const FrameIndex reference_index =
+      frame.reference_index.value_or(last_encoded_indexes_.at(frame.monitor_id).value_or(next_index_));
   if (frame.is_keyframe || reference_index >= next_index_) return 0;
   const FrameIndex distance = next_index_ - reference_index;
   return std::in_range<std::uint32_t>(distance) ? static_cast<std::uint32_t>(distance) : 0;
@@ -273,15 +275,19 @@ void FrameSender::send_frame(const FrameDescriptor& descriptor, std::optional<Lo
     is_position_certain_ = true;
     reporter_.record_sent_frame(descriptor.index);
   } else {
-    discard_frame(descriptor.index, loss_reason.value_or(LossReason::deadline_expired));
+    discard_frame(descriptor, loss_reason.value_or(LossReason::deadline_expired));
   }
 }
 
-void FrameSender::discard_frame(FrameIndex index, LossReason reason) {
-  const LossNotice notice{index, 1, reason};
+void FrameSender::discard_frame(const FrameDescriptor& descriptor, LossReason reason) {
+  // Static ticks of all monitors share one notice.
+  const bool has_monitor = names_monitors_ && reason != LossReason::encoder_skipped;
+  const LossNotice notice{descriptor.index, 1, reason,
+                          has_monitor ? std::optional(descriptor.monitor_id) : std::nullopt};
   if (connection_ != nullptr) connection_->send_message(notice);
-  losses_.add_notice(notice);
-  reporter_.queue_loss(index, reason);
+  // Without their monitors, the frames of an outage are one range.
+  losses_.add_range(notice.first_index, notice.get_end_index(), reason);
+  reporter_.queue_loss(descriptor.index, reason);
 }
 
 }  // namespace vuora

@@ -34,6 +34,9 @@ class FrameSender {
   /// Sends the waiting frames whatever the stream's backlog.
   void flush_frames(Timestamp now);
 
+  /// From now on, the notice of a single frame names its monitor.
+  void name_monitors() { names_monitors_ = true; }
+
   /// See FlowControl::batch_delay.
   void set_batch_delay(Duration delay) { batch_delay_ = delay; }
   /// Sends the frames that wait only for their batch.
@@ -86,7 +89,7 @@ class FrameSender {
   void send_oldest_frame(Timestamp now);
   void send_frame(const FrameDescriptor& descriptor, std::optional<LossReason> loss_reason, ByteView payload,
                   Timestamp now);
-  void discard_frame(FrameIndex index, LossReason reason);
+  void discard_frame(const FrameDescriptor& descriptor, LossReason reason);
 
   PeerCipher& cipher_;
   LossReporter& reporter_;
@@ -100,7 +103,8 @@ class FrameSender {
   std::optional<FramePositionStore> predecessor_position_;  // At the start of the first epoch.
   std::optional<FrameIndex> first_skipped_index_;
   std::optional<Epoch> awaited_epoch_;
-  std::optional<FrameIndex> last_encoded_index_;
+  std::array<std::optional<FrameIndex>, kMaxMonitorCount> last_encoded_indexes_;
+  bool names_monitors_ = false;
   std::optional<FrameIndex> last_sent_index_;
   // The last frame sent before this epoch. The client may have decoded it, but it is no longer a valid reference.
   std::optional<FrameIndex> interrupted_index_;

@@ -22,6 +22,7 @@ void FrameSequencer::start_epoch(FrameIndex first_index) {
   if (!std::exchange(has_position_, true)) next_index_ = first_index;
   // A restarted desktop may reuse indexes, so no frame of an earlier epoch is a reference.
   reset_decoder();
+  monitors_.resize(1);  // It may also have fewer monitors.
 }
 
 void FrameSequencer::reset_decoder() {
@@ -30,6 +31,27 @@ void FrameSequencer::reset_decoder() {
   has_shown_keyframe_ = false;
   last_undecodable_index_.reset();
   newest_late_index_.reset();
+  std::ranges::fill(monitors_, Monitor{});
+}
+
+void FrameSequencer::request_monitor_keyframe(MonitorId monitor_id, Timestamp min_capture_time) {
+  if (monitor_id == 0 && monitors_.size() == 1) {
+    request_keyframe(min_capture_time);
+  } else if (monitor_id < monitors_.size()) {
+    monitors_[monitor_id] = {.min_reference_index = next_index_};
+  }
+}
+
+FrameSequencer::Monitor& FrameSequencer::get_monitor(MonitorId monitor_id) {
+  if (monitor_id >= monitors_.size()) add_monitors(monitor_id + 1U);
+  return monitors_[monitor_id];
+}
+
+void FrameSequencer::record_undecodable_frame(FrameIndex index, std::optional<MonitorId> monitor_id) {
+  last_undecodable_index_ = std::max(last_undecodable_index_.value_or(0), index);
+  if (!monitor_id) return;
+  std::optional<FrameIndex>& last_index = get_monitor(*monitor_id).status.last_undecodable_index;
+  last_index = std::max(last_index.value_or(0), index);
 }
 
 void FrameSequencer::request_keyframe(Timestamp min_capture_time) {
@@ -48,7 +70,7 @@ void FrameSequencer::end_epoch() {
 void FrameSequencer::add_frame(ReceivedFrame frame, Timestamp now) {
   const FrameIndex index = frame.descriptor.index;
   if (index < next_index_) {
-    last_undecodable_index_ = std::max(last_undecodable_index_.value_or(0), index);
+    record_undecodable_frame(index, frame.descriptor.monitor_id);
     return;
   }
   frames_.try_emplace(index, std::move(frame));
@@ -56,7 +78,7 @@ void FrameSequencer::add_frame(ReceivedFrame frame, Timestamp now) {
 }
 
 void FrameSequencer::add_notice(const LossNotice& notice, Timestamp now) {
-  if (notice.get_end_index() <= next_index_) return;
+  if (notice.get_end_index() <= next_index_ || notice.monitor_id >= kMaxMonitorCount) return;
   notices_.add_notice(notice);
   emit_outcomes(now);
 }
@@ -71,10 +93,17 @@ void FrameSequencer::handle_timeout(Timestamp now) {
 }
 
 ClientStatus FrameSequencer::get_status() const {
-  return {.next_frame_index = has_position_ ? std::optional(next_index_) : std::nullopt,
-          .last_decoded_index = has_shown_keyframe_ ? last_decoded_index_ : std::nullopt,
-          .last_undecodable_index = last_undecodable_index_,
-          .newest_late_index = newest_late_index_};
+  ClientStatus status{.next_frame_index = has_position_ ? std::optional(next_index_) : std::nullopt,
+                      .last_decoded_index = has_shown_keyframe_ ? last_decoded_index_ : std::nullopt,
+                      .last_undecodable_index = last_undecodable_index_,
+                      .newest_late_index = newest_late_index_};
+  if (monitors_.size() == 1) return status;
+  status.monitors.emplace().reserve(monitors_.size());
+  for (const Monitor& monitor : monitors_) {
+    status.monitors->push_back(monitor.status);
+    if (!monitor.has_shown_keyframe) status.monitors->back().last_decoded_index.reset();
+  }
+  return status;
 }
 
 void FrameSequencer::emit_outcomes(Timestamp now) {
@@ -104,18 +133,19 @@ bool FrameSequencer::emit_next_outcome(Timestamp now) {
     }
   }
   // A `late` notice says only that the frame was sent and not acknowledged by its deadline.
-  if (!reason || reason == LossReason::late) {
-    reason = observer_.explain_missing_frame(next_index_, now);
-    last_undecodable_index_ = next_index_;
-  }
-  if (reason == LossReason::authentication_failed) last_undecodable_index_ = next_index_;
-  emit_outcome({.index = next_index_, .loss_reason = reason}, now);
+  const bool is_missing = !reason || reason == LossReason::late;
+  if (is_missing) reason = observer_.explain_missing_frame(next_index_, now);
+  const std::optional<MonitorId> monitor_id = notices_.find_monitor_id(next_index_);
+  if (is_missing || reason == LossReason::authentication_failed) record_undecodable_frame(next_index_, monitor_id);
+  emit_outcome({.index = next_index_, .loss_reason = reason, .monitor_id = monitor_id}, now);
   return true;
 }
 
 void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
-  FrameOutcome outcome{.index = next_index_, .is_keyframe = frame.descriptor.is_keyframe()};
-  if (is_decodable(frame.descriptor)) {
+  FrameOutcome outcome{
+      .index = next_index_, .is_keyframe = frame.descriptor.is_keyframe(), .monitor_id = frame.descriptor.monitor_id};
+  Monitor& monitor = get_monitor(frame.descriptor.monitor_id);
+  if (is_decodable(frame.descriptor, monitor)) {
     outcome.payload = frame.payload;
     const FrameAge age = observer_.measure_frame_age(frame.descriptor.capture_time, now);
     outcome.age = age.total;
@@ -123,17 +153,18 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
     const bool is_displayed = !outcome.loss_reason || displays_late_frames_;
     newest_late_index_ = is_displayed ? std::nullopt : std::optional(next_index_);
     VUORA_CHECK_INVARIANT(last_decoded_index_ < next_index_);
-    last_decoded_index_ = next_index_;
-    const bool follows_request = now - age.total >= min_keyframe_capture_time_ ||
+    monitor.status.last_decoded_index = last_decoded_index_ = next_index_;
+    monitor.status.newest_late_index = newest_late_index_;
+    const bool follows_request = monitors_.size() > 1 || now - age.total >= min_keyframe_capture_time_ ||
                                  (granted_index_ >= request_index_ && next_index_ >= granted_index_);
     if (outcome.is_keyframe) keyframe_capture_time_ = now - age.total;
     if (outcome.is_keyframe && is_displayed && follows_request) {
-      has_shown_keyframe_ = true;
+      monitor.has_shown_keyframe = has_shown_keyframe_ = true;
       if (std::exchange(min_keyframe_capture_time_, std::nullopt)) ended_request_index_ = request_index_;
     }
   } else {
     outcome.loss_reason = LossReason::reference_lost;
-    last_undecodable_index_ = next_index_;
+    record_undecodable_frame(next_index_, outcome.monitor_id);
   }
   emit_outcome(outcome, now);
 }
@@ -148,11 +179,11 @@ void FrameSequencer::emit_outcome(const FrameOutcome& outcome, Timestamp now) {
   observer_.handle_outcome(outcome, now);
 }
 
-bool FrameSequencer::is_decodable(const FrameDescriptor& descriptor) const {
+bool FrameSequencer::is_decodable(const FrameDescriptor& descriptor, const Monitor& monitor) const {
   const FrameIndex reference_index = descriptor.get_reference_index();
-  if (descriptor.is_keyframe() || reference_index == last_decoded_index_) return true;
-  return reference_index < next_index_ && descriptor.reference_distance <= kMaxReferenceDistance &&
-         decoded_[reference_index % decoded_.size()];
+  if (descriptor.is_keyframe() || reference_index == monitor.status.last_decoded_index) return true;
+  return reference_index >= monitor.min_reference_index && reference_index < next_index_ &&
+         descriptor.reference_distance <= kMaxReferenceDistance && decoded_[reference_index % decoded_.size()];
 }
 
 }  // namespace vuora

@@ -49,6 +49,10 @@ class FrameSequencer {
   /// The same, and the status keeps asking after a keyframe from before `min_capture_time`, or after another
   /// monitor's part of the previous answer.
   void request_keyframe(Timestamp min_capture_time);
+  /// The same for one monitor, whose next keyframe that is shown ends the request.
+  void request_monitor_keyframe(MonitorId monitor_id, Timestamp min_capture_time);
+  /// Makes the status describe at least `count` monitors, if that is more than one.
+  void add_monitors(std::size_t count) { monitors_.resize(std::max(monitors_.size(), count)); }
   /// The keyframes from `first_index` on answer a grant. They end a request that preceded that index's outcome,
   /// whatever their capture time.
   void record_grant(FrameIndex first_index) { granted_index_ = first_index; }
@@ -74,11 +78,19 @@ class FrameSequencer {
   [[nodiscard]] ClientStatus get_status() const;
 
  private:
+  struct Monitor {
+    MonitorStatus status;
+    bool has_shown_keyframe = false;
+    FrameIndex min_reference_index = 0;  // Its decoder holds no earlier frame.
+  };
+
+  [[nodiscard]] Monitor& get_monitor(MonitorId monitor_id);
+  void record_undecodable_frame(FrameIndex index, std::optional<MonitorId> monitor_id);
   void emit_outcomes(Timestamp now);
   [[nodiscard]] bool emit_next_outcome(Timestamp now);
   void emit_frame(const ReceivedFrame& frame, Timestamp now);
   void emit_outcome(const FrameOutcome& outcome, Timestamp now);
-  [[nodiscard]] bool is_decodable(const FrameDescriptor& descriptor) const;
+  [[nodiscard]] bool is_decodable(const FrameDescriptor& descriptor, const Monitor& monitor) const;
 
   Observer& observer_;
   FrameIndex next_index_;
@@ -99,6 +111,7 @@ class FrameSequencer {
   std::optional<FrameIndex> ended_request_index_;
   std::optional<FrameIndex> last_undecodable_index_;
   std::optional<FrameIndex> newest_late_index_;
+  std::vector<Monitor> monitors_{1};
 };
 
 }  // namespace vuora

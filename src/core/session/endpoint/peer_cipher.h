@@ -14,10 +14,10 @@ VUORA_ENUM(PayloadKind, message, cursor, frame);
 struct SealContext {
   PayloadKind kind = PayloadKind::message;
   std::uint64_t index = 0;
-  std::uint32_t reference_distance = 0;
+  std::uint64_t reference = 0;  // As in FrameDescriptor::Packed.
 
   [[nodiscard]] static SealContext from_frame(const FrameDescriptor& descriptor) {
-    return {PayloadKind::frame, descriptor.index, descriptor.reference_distance};
+    return {PayloadKind::frame, descriptor.index, descriptor.pack_members().reference};
   }
 };
 

@@ -91,7 +91,7 @@ struct KeyframeRequestEnd {
 };
 
 using DesktopToClient = MessageVariant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate,
-                                       GrantAnswer, FinalOutcomes>;
+                                       GrantAnswer, FinalOutcomes, OpenMonitors>;
 using ClientToDesktop = MessageVariant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames,
                                        DesktopReplaced, ClientReplaced, KeyframeRequestEnd>;
 

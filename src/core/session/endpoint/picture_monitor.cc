@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/protocol/monitors.h"
 #include "core/protocol/smoothness.h"
 
 namespace vuora {
@@ -31,6 +32,8 @@ void PictureMonitor::record_outcome(const FrameOutcome& outcome, Duration one_wa
   known_capture_time_ = capture_time;
   count_seconds_until(now);
   if (outcome.loss_reason) {
+    Timestamp& monitor_time = monitor_stale_times_.try_emplace(outcome.monitor_id, kNever).first->second;
+    monitor_time = std::min(monitor_time, capture_time + kSmoothPictureAge);
     ++unflushed_.lost_frame_counts[*outcome.loss_reason];
     ++statistics_.lost_frame_counts[*outcome.loss_reason];
     return;
@@ -39,6 +42,24 @@ void PictureMonitor::record_outcome(const FrameOutcome& outcome, Duration one_wa
   ++statistics_.frame_count;
   statistics_.frame_bytes += PayloadBytes{std::ssize(outcome.payload)};
   stale_time_ = kNever;
+  if (monitor_stale_times_.empty()) return;
+  monitor_stale_times_.erase(std::nullopt);
+  monitor_stale_times_.erase(outcome.monitor_id);
+  update_stale_time();
+}
+
+void PictureMonitor::set_open_monitors(MonitorMask monitors, Timestamp now) {
+  const auto is_closed = [&](const auto& entry) {
+    return entry.first && (monitors & get_monitor_bit(*entry.first)) == 0;
+  };
+  if (std::erase_if(monitor_stale_times_, is_closed) == 0) return;
+  count_seconds_until(now);
+  update_stale_time();
+}
+
+void PictureMonitor::update_stale_time() {
+  stale_time_ = kNever;
+  for (const auto& [monitor_id, time] : monitor_stale_times_) stale_time_ = std::min(stale_time_, time);
 }
 
 void PictureMonitor::record_contact(Timestamp now) {
@@ -56,6 +77,7 @@ void PictureMonitor::record_activity(Timestamp now) {
   is_second_smooth_ = true;
   known_capture_time_ = now;
   stale_time_ = kNever;
+  monitor_stale_times_.clear();
 }
 
 void PictureMonitor::flush_counts(ClientRecord& record, Timestamp now) {

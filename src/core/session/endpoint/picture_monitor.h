@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/session/endpoint/client_session.h"
 
 namespace vuora {
@@ -7,12 +9,15 @@ namespace vuora {
 /// Counts a client's frame outcomes and smooth seconds for its ledger records.
 /// A picture ages from the capture of a newer one, and a second is smooth if that age stays within kSmoothPictureAge
 /// beyond the one-way delay. A second is counted only once the client knows whether the screen changed in it.
+/// A second of several monitors is smooth if each one's is.
 /// Time in which the client's process is suspended is not observed. Every outcome is counted.
 class PictureMonitor {
  public:
   void record_outcome(const FrameOutcome& outcome, Duration one_way_delay, Timestamp now);
   /// The primary has answered and has the desktop, so the client would learn of a change of the screen.
   void record_contact(Timestamp now);
+  /// The other monitors have no picture that could be outdated.
+  void set_open_monitors(MonitorMask monitors, Timestamp now);
   /// Call at least once a second while the process runs.
   void record_activity(Timestamp now);
   /// Adds the counts since the previous call to `record`.
@@ -25,6 +30,7 @@ class PictureMonitor {
 
  private:
   void count_seconds_until(Timestamp time);
+  void update_stale_time();
 
   SessionStatistics statistics_;
   ClientRecord unflushed_;
@@ -33,7 +39,9 @@ class PictureMonitor {
   // Capture times include the one-way delay.
   Timestamp known_capture_time_ = Timestamp::min();  // Every frame captured before this has an outcome.
   Timestamp stale_time_ = kNever;                    // When the picture becomes too old. kNever while it is current.
-  Timestamp contact_start_time_;                     // Of the current uninterrupted contact.
+  // Its parts, for the monitors whose newest frame was lost. The next shown frame ends that of an unknown monitor.
+  std::map<std::optional<MonitorId>, Timestamp> monitor_stale_times_;
+  Timestamp contact_start_time_;  // Of the current uninterrupted contact.
   Timestamp last_contact_time_ = Timestamp::min();
   std::optional<Timestamp> activity_time_;
 };

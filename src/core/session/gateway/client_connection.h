@@ -35,7 +35,10 @@ class ClientConnection final : private PathSender::Observer {
     publish_record();
   }
   /// Counts one second.
-  void record_bottleneck(Bottleneck bottleneck) { bottleneck_ = bottleneck; ++record_.bottleneck_seconds[bottleneck]; }
+  void record_bottleneck(Bottleneck bottleneck) {
+    bottleneck_ = bottleneck;
+    ++record_.bottleneck_seconds[bottleneck];
+  }
 
   /// Brackets the send call of a burst that the path wrote.
   void write_intent(Traffic traffic) { slot_->write_intent(traffic); }
@@ -98,7 +101,7 @@ class ClientConnection final : private PathSender::Observer {
   FrameIndex first_frame_index_ = 0;
   bool has_ledger_account_ = !account_.empty();
   bool has_status_ = false;
-  bool is_echo_held_ = false;                                // By the replication window.
+  bool is_echo_held_ = false;                 // By the replication window.
   Bottleneck bottleneck_ = Bottleneck::none;  // Of the newest second.
   Timestamp client_checkpoint_time_ = kNever;
   Timestamp last_client_checkpoint_time_ = Timestamp::min();

@@ -79,14 +79,28 @@ bool EncoderControl::record_frame(Frame& frame, WireBytes wire_size, bool contin
   const PayloadBytes size{static_cast<std::int64_t>(frame.get_body_size())};
   const bool is_granted = (descriptor.is_keyframe() || descriptor.get_reference_index() == granted_reference_index_) &&
                           admission_.record_recovery_frame(size, descriptor.is_keyframe(), frame.enqueue_time);
-  (is_granted || continues_answer ? granted_size_ : unsolicited_size_) += wire_size;
+  count_frame(frame, wire_size, is_granted, is_granted || continues_answer);
+  return is_granted;
+}
+
+void EncoderControl::record_monitor_frame(Frame& frame, WireBytes wire_size, int granted_count) {
+  const bool is_keyframe = frame.descriptor.is_keyframe();
+  const PayloadBytes size = PayloadBytes{static_cast<std::int64_t>(frame.get_body_size())} * std::max(granted_count, 1);
+  // The admission sees a grant's first answer in place of all, and must not take another monitor's keyframe for it.
+  const bool is_recorded = admission_.is_awaiting_answer() ? granted_count > 0 : granted_count == 0 && is_keyframe;
+  const bool is_granted = is_recorded && admission_.record_recovery_frame(size, is_keyframe, frame.enqueue_time);
+  count_frame(frame, wire_size, is_granted, granted_count > 0);
+}
+
+inline void EncoderControl::count_frame(Frame& frame, WireBytes wire_size, bool is_granted, bool is_solicited) {
+  const FrameDescriptor& descriptor = frame.descriptor;
+  (is_solicited ? granted_size_ : unsolicited_size_) += wire_size;
   freeze_monitor_.record_frame(descriptor);
   if (is_granted || descriptor.is_keyframe()) newest_recovery_index_ = descriptor.index;
   if (is_granted) {
     frame.recovery_attempt = ++recovery_attempt_;
     if (!first_answer_index_) first_answer_index_ = descriptor.index;
   }
-  return is_granted;
 }
 
 void EncoderControl::handle_client_status(Timestamp now) {
@@ -120,7 +134,11 @@ Duration EncoderControl::compute_overdue_time() const {
 
 bool EncoderControl::needs_grant(bool has_standing_queue) const {
   // The loss report precedes the client's verdict by up to the frame's deadline.
-  if (connection_.get_path().get_status().newest_incomplete_index >= newest_recovery_index_) return true;
+  return connection_.get_path().get_status().newest_incomplete_index >= newest_recovery_index_ ||
+         needs_freeze_grant(has_standing_queue);
+}
+
+bool EncoderControl::needs_freeze_grant(bool has_standing_queue) const {
   // Frames that are only late keep the decoder's references, so the first one that is on time ends the freeze.
   // None is on time behind a standing queue, which an encoder at its lowest rate may not drain.
   const ClientStatus& client = connection_.get_client_status();

@@ -16,6 +16,9 @@ class EncoderControl {
   /// Records an arriving frame, sets its `recovery_attempt`, and returns whether it answers a grant.
   /// See ChainDetector for `continues_answer`.
   bool record_frame(Frame& frame, WireBytes wire_size, bool continues_answer);
+  /// The same for one of several monitors. If it answers a grant, that went to `granted_count` monitors; else that is
+  /// 0.
+  void record_monitor_frame(Frame& frame, WireBytes wire_size, int granted_count);
   /// Reads the connection's newest ClientStatus.
   void handle_client_status(Timestamp now);
   /// Folds the frames of the last `interval` into the offered rates.
@@ -37,6 +40,9 @@ class EncoderControl {
   /// Returns whether the picture needs a recovery frame, although the client has not asked for one.
   /// `has_standing_queue` is whether the flow's frames wait long in the gateway.
   [[nodiscard]] bool needs_grant(bool has_standing_queue) const;
+  /// The same, if that is because no monitor has shown a frame for too long.
+  [[nodiscard]] bool needs_freeze_grant(bool has_standing_queue) const;
+  [[nodiscard]] bool supports_reference_recovery() const { return capabilities_.supports_reference_recovery; }
   [[nodiscard]] bool is_picture_frozen() const { return compute_overdue_time() > 0ns; }
   /// Returns a grant if one is due. Call it at get_grant_time for as long as the flow needs recovery.
   [[nodiscard]] std::optional<KeyframeGrant> poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
@@ -58,6 +64,8 @@ class EncoderControl {
   [[nodiscard]] bool is_unresponsive() const;
 
  private:
+  /// `is_granted` marks the first answer to a grant, and `is_solicited` any answer.
+  void count_frame(Frame& frame, WireBytes wire_size, bool is_granted, bool is_solicited);
   /// Returns for how long a recovery has been overdue, or 0 if it is not or the encoder is unresponsive.
   [[nodiscard]] Duration compute_overdue_time() const;
   [[nodiscard]] PayloadRate convert_to_payload_rate(WireRate rate) const;

@@ -145,6 +145,9 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
                         [&](const LossNotice& notice) {
                           if (flow != nullptr) flow->handle_desktop_loss(notice, now);
                         },
+                        [&](const OpenMonitors& monitors) {
+                          if (flow != nullptr) flow->handle_open_monitors(monitors, now);
+                        },
                         [&](const DesktopHeartbeat& heartbeat) { control_.handle_heartbeat(heartbeat, now); },
                         [&](const ReservationRequest& request) { control_.reserve_slot(request, now); },
                         [&](const Activate& request) { control_.activate_flow(request, now); },

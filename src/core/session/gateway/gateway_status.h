@@ -20,6 +20,7 @@ struct SessionStatus {
   /// In the last whole second.
   Bottleneck bottleneck = Bottleneck::none;
   bool is_client_silent = false;
+  int monitor_count = 0;  // The open ones. 0 on a standby.
   WireRate fair_share;
   WireRate offered_rate;
   PayloadRate rate_target;

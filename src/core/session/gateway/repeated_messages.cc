@@ -35,12 +35,17 @@ void LossNoticeSender::add_notice(const LossNotice& notice, Timestamp send_time)
   }
   const auto position = std::ranges::upper_bound(notices_, notice.first_index, {}, &LossNotice::first_index);
   LossNotice* const previous = position == notices_.begin() ? nullptr : &*std::prev(position);
-  if (previous != nullptr && previous->reason == notice.reason && previous->get_end_index() == notice.first_index) {
+  // A backlog stays short by naming no monitors, unless the client must report the loss for its monitor.
+  const bool may_omit_monitor = notices_.size() >= kMaxNoticesPerSend && notice.reason != LossReason::late;
+  if (previous != nullptr && previous->reason == notice.reason && previous->get_end_index() == notice.first_index &&
+      (previous->monitor_id == notice.monitor_id || may_omit_monitor)) {
+    if (previous->monitor_id != notice.monitor_id) previous->monitor_id.reset();
     previous->frame_count += notice.frame_count;
   } else {
     notices_.insert(position, notice);
   }
   send_time_ = std::min(send_time_, send_time);
+  has_unsent_notice_ = true;
 }
 
 void LossNoticeSender::send_notices(Timestamp now) {
@@ -50,6 +55,7 @@ void LossNoticeSender::send_notices(Timestamp now) {
   for (const LossNotice& notice : notices.first(std::min(notices.size(), max_count))) {
     connection_.send_message(notice);
   }
+  if (max_count > 0) has_unsent_notice_ = false;
   if (max_count > 0 && notices.size() > max_count && !connection_.is_silent(now))
     send_backlog(notices.subspan(max_count), now);
   const Duration interval = std::min(connection_.get_path().get_status().retransmission_timeout, kMaxNoticeInterval);

@@ -15,6 +15,7 @@ class LossNoticeSender {
   /// Sends the unacknowledged notices, also before get_send_time.
   void send_notices(Timestamp now);
   [[nodiscard]] Timestamp get_send_time() const { return connection_.is_epoch_current() ? send_time_ : kNever; }
+  [[nodiscard]] bool has_unsent_notice() const { return has_unsent_notice_; }
   [[nodiscard]] std::span<const LossNotice> get_unacknowledged_notices();
 
  private:
@@ -22,6 +23,7 @@ class LossNoticeSender {
 
   ClientConnection& connection_;
   Timestamp send_time_ = kNever;
+  bool has_unsent_notice_ = false;
   FrameIndex backlog_index_ = 0;  // Where the next send continues among the notices beyond the oldest ones.
   Timestamp backlog_repeat_time_ = kNever;
   std::vector<LossNotice> notices_;  // In index order.

@@ -1,5 +1,7 @@
 #include "core/session/gateway/video_flow.h"
 
+#include <bit>
+
 namespace vuora {
 namespace {
 
@@ -25,10 +27,6 @@ constexpr double kMaxSteadyShareRatio = 1.5;
 /// With spare capacity, the other backlogs end and the service rises. A needless keyframe of an encoder that ignores
 /// budgets also costs more than the deltas that it replaces; see journal/storm-start.md.
 constexpr double kSpareServiceGain = 1.5;
-/// A dropped tick breaks no reference, so it needs a grant only if no other tick follows it within this time.
-constexpr Duration kRefreshDelay = 100ms;
-/// The same while the encoder repays a keyframe, when another one would cause the next drops.
-constexpr Duration kKeyframeRefreshDelay = 600ms;
 /// An overloaded flow's desktop holds the frames that take longer than this at its share; see journal/frame-credit.md.
 constexpr Duration kFrameCreditDuration = 50ms;
 /// Reading a smaller frame costs less CPU time than an offer and a request.
@@ -81,6 +79,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       encoder_(context, connection, request, now),
       start_delay_(request, now),
       first_frame_index_(request.first_frame_index),
+      is_keyframe_next_(request.is_keyframe_next),
       resume_deadline_(now + kSlowResumeDuration),
       queue_(request.first_frame_index, *this) {
   connection_.activate_connection(request, *this, now);
@@ -137,6 +136,15 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
     return true;
   }
   const WireBytes size = connection_.get_path().estimate_frame_size(frame.get_body_size());
+  if (monitors_) {
+    if (descriptor.is_keyframe() && oversized_index_ == current_frame_index_) {
+      abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
+    }
+    const bool is_answer = monitors_->record_frame(frame, size);
+    if (is_answer) keyframe_monitor_.record_granted_frame(descriptor.index);
+    queue_.push_monitor_frame(std::move(frame), size, is_answer, get_forecast(now));
+    return true;
+  }
   if (descriptor.is_keyframe()) keyframe_timing_.record_keyframe(size, now);
   const bool is_granted = encoder_.record_frame(frame, size, queue_.continues_answer(descriptor));
   if (is_granted) keyframe_monitor_.record_granted_frame(descriptor.index);
@@ -155,13 +163,28 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
 }
 
 void VideoFlow::handle_desktop_loss(const LossNotice& notice, Timestamp now) {
-  notices_.add_notice(notice, now);
+  // Several monitors have many empty ticks. Their notices hold no earlier frame back, and go with the next one.
+  const bool is_empty_tick =
+      notice.reason == LossReason::encoder_skipped || notice.reason == LossReason::encoder_dropped;
+  notices_.add_notice(notice, monitors_ && is_empty_tick ? now + kNoticeBatchDelay : now);
   if (notice.reason == LossReason::encoder_skipped || notice.get_end_index() <= next_frame_index_) return;
-  if (notice.reason == LossReason::encoder_dropped) {
+  if (monitors_) {
+    monitors_->handle_desktop_loss(notice, now);
+  } else if (notice.reason == LossReason::encoder_dropped) {
     refresh_time_ = now + (newest_keyframe_index_ + 1 == next_frame_index_ ? kKeyframeRefreshDelay : kRefreshDelay);
   } else {
     is_newest_frame_missing_ = true;
   }
+}
+
+void VideoFlow::handle_open_monitors(const OpenMonitors& message, Timestamp now) {
+  const bool has_frames = next_frame_index_ > first_frame_index_;
+  if (!monitors_) {
+    monitors_ = std::make_unique<MonitorRecovery>(connection_, encoder_, queue_,
+                                                  has_frames ? std::optional(next_frame_index_ - 1) : std::nullopt,
+                                                  newest_keyframe_index_, now);
+  }
+  monitors_->set_open_monitors(message.monitors, is_keyframe_next_ && !has_frames, now);
 }
 
 void VideoFlow::handle_cursor(const CursorUpdate& update, Timestamp now) {
@@ -172,6 +195,7 @@ void VideoFlow::handle_client_status(Timestamp now) {
   encoder_.handle_client_status(now);
   const ClientStatus& status = connection_.get_client_status();
   if (status.last_decoded_index >= first_frame_index_ && now < resume_deadline_) resume_deadline_ = kNever;
+  if (monitors_ && monitors_->handle_client_status(now)) bottleneck_signals_.has_network_loss = true;
   if (!status.last_undecodable_index || !queue_.is_decodable(*status.last_undecodable_index)) return;
   bottleneck_signals_.has_network_loss = true;
   queue_.invalidate_frame(*status.last_undecodable_index, now);
@@ -213,7 +237,11 @@ Timestamp VideoFlow::advance_flow(Timestamp now) {
   encoder_.update_rate_target(get_fair_share(), std::min(max_rate_, share_limit_), queue_delay - deliberate_delay);
   if (forecast) {
     start_delay_.record_grant();
-    if (const auto grant = encoder_.poll_grant(queue_, *forecast, get_send_budget())) desktop_.send_message(*grant);
+    if (monitors_) {
+      monitors_->poll_grants(desktop_, *forecast, get_send_budget(), has_standing_queue_);
+    } else if (const auto grant = encoder_.poll_grant(queue_, *forecast, get_send_budget())) {
+      desktop_.send_message(*grant);
+    }
   }
   if (now >= notices_.get_send_time()) notices_.send_notices(now);
   if (now >= cursor_.get_send_time()) cursor_.send_cursor(now);
@@ -241,7 +269,7 @@ void VideoFlow::start_next_frame(Timestamp now) {
 
 void VideoFlow::start_frame(Frame frame, Timestamp now) {
   // The client shows a recovery frame only once it knows why the frames before it were lost.
-  if (frame.descriptor.reference_distance != 1) notices_.send_notices(now);
+  if (monitors_ ? notices_.has_unsent_notice() : frame.descriptor.reference_distance != 1) notices_.send_notices(now);
   PathSender& path = connection_.get_path();
   keyframe_monitor_.record_start(frame, path, now);
   current_enqueue_time_ = frame.enqueue_time;
@@ -298,13 +326,12 @@ void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
   // A fragment that the client reported lost may still arrive, reordered or as a duplicate.
   if (transfer.loss_reason && transfer.loss_reason != LossReason::network_loss &&
       transfer.loss_reason != LossReason::client_socket_overflow) {
-    unreported_losses_.push_back(
-        {.first_index = transfer.descriptor.index, .frame_count = 1, .reason = *transfer.loss_reason});
+    unreported_losses_.push_back(create_notice(transfer.descriptor, *transfer.loss_reason));
     return;
   }
   // Only the client knows whether an unacknowledged frame arrived. The notice tells it that no more of it will.
   if (!transfer.is_acknowledged) {
-    notices_.add_notice({transfer.descriptor.index, 1, LossReason::late}, transfer.dequeue_time);
+    notices_.add_notice(create_notice(transfer.descriptor, LossReason::late), transfer.dequeue_time);
   }
   const Duration queue_delay = transfer.dequeue_time - transfer.enqueue_time;
   ++counters.queue_delay_counts[std::ranges::lower_bound(kQueueDelayBounds, queue_delay) - kQueueDelayBounds.begin()];
@@ -343,7 +370,11 @@ Timestamp VideoFlow::get_grant_time() const {
   if (is_path_stalled_) return kNever;
   if (is_planned_request_due_) return *is_planned_request_due_ ? encoder_.get_grant_time() : kNever;
   Timestamp request_time = is_settled() ? refresh_time_ : kNever;
-  if (needs_grant()) request_time = Timestamp::min();
+  if (monitors_) {
+    request_time = monitors_->get_request_time(has_standing_queue_);
+  } else if (needs_grant()) {
+    request_time = Timestamp::min();
+  }
   if (request_time == kNever || queue_.has_unfinished_answer(!connection_.get_path().can_start_frame())) return kNever;
   return std::max({request_time, encoder_.get_grant_time(), start_delay_.get_end_time(context_.core.get_uplink())});
 }
@@ -558,6 +589,7 @@ void VideoFlow::update_bottleneck(bool has_stalled_ingest, Timestamp now) {
 void VideoFlow::collect_status(SessionStatus& status) const {
   const SharedUplink& uplink = context_.core.get_uplink();
   status.bottleneck = bottleneck_;
+  status.monitor_count = monitors_ ? std::popcount(monitors_->get_open_monitors()) : 1;
   status.is_client_silent = !silent_seconds_.empty();
   status.fair_share = std::min(get_fair_share(), get_rate_limit());
   status.offered_rate = encoder_.get_offered_rate();

@@ -7,6 +7,7 @@
 #include "core/session/gateway/encoder_control.h"
 #include "core/session/gateway/flow_limiter.h"
 #include "core/session/gateway/keyframe_size_monitor.h"
+#include "core/session/gateway/monitor_recovery.h"
 #include "core/session/gateway/peer_stream.h"
 #include "core/session/gateway/repeated_messages.h"
 #include "core/session/gateway/session_account.h"
@@ -28,6 +29,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   /// Returns false if the offer is malformed or out of order.
   [[nodiscard]] bool handle_offer(const FrameOffer& offer, Timestamp now);
   void handle_desktop_loss(const LossNotice& notice, Timestamp now);
+  void handle_open_monitors(const OpenMonitors& message, Timestamp now);
   void handle_cursor(const CursorUpdate& update, Timestamp now);
   /// Acts on the connection's newest ClientStatus.
   void handle_client_status(Timestamp now);
@@ -81,6 +83,9 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void handle_frame_sent(const FrameTransfer& transfer) override { trace_frame(transfer); }
   void handle_frame_released(const FrameTransfer& transfer) override;
   void trace_frame(const FrameTransfer& transfer);
+  [[nodiscard]] LossNotice create_notice(const FrameDescriptor& frame, LossReason reason) const {
+    return {frame.index, 1, reason, monitors_ ? std::optional(frame.monitor_id) : std::nullopt};
+  }
 
   [[nodiscard]] bool admit_frame(Frame frame, PayloadBytes payload_size, Timestamp now);
   void start_next_frame(Timestamp now);
@@ -128,6 +133,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   bool has_standing_queue_ = false;       // The current frame waited long for its start, and had others behind it.
   Timestamp refresh_time_ = kNever;       // When a change that the encoder has dropped needs a grant.
   ServiceMeter service_meter_;
+  std::unique_ptr<MonitorRecovery> monitors_;  // Null while the desktop has only ever had its first monitor open.
   KeyframeTiming keyframe_timing_;
   std::optional<bool> is_planned_request_due_;  // As of the last advance_flow; see decide_planned_request.
   KeyframeSizeMonitor keyframe_monitor_;
@@ -151,6 +157,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   EncoderControl encoder_;
   StartDelay start_delay_;
   FrameIndex first_frame_index_;
+  bool is_keyframe_next_;  // As in Activate.
   Timestamp resume_deadline_;
   std::vector<Bottleneck> silent_seconds_;  // Recorded once the client's next report shows whether it was paused.
   Timestamp last_silent_time_;

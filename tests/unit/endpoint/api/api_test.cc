@@ -147,6 +147,19 @@ TEST_F(ApiTest, UsesOnlyTheMembersThatStructSizeCovers) {
   expect_invalid_argument(vuora_set_cursor_shape(session_, shape.data(), shape.size()), "at most 66560");
 }
 
+TEST_F(ApiTest, RefusesMonitorsThatAreNotOpenOrHaveNoGrantCallback) {
+  vuora_session_options options{.struct_size = sizeof(options), .monitor_count = 2};
+  expect_invalid_argument(vuora_open_desktop_with_options(&config_, &options, &session_), "handle_monitor_grant");
+  options.handle_monitor_grant = [](void* /*user_data*/, uint32_t /*monitor_id*/,
+                                    const vuora_keyframe_grant* /*grant*/) {};
+  ASSERT_EQ(vuora_open_desktop_with_options(&config_, &options, &session_), VUORA_OK);
+  EXPECT_EQ(vuora_drop_monitor_frame(session_, 1, nullptr), VUORA_OK);
+  expect_invalid_argument(vuora_drop_monitor_frame(session_, 2, nullptr), "monitor 2 is not open");
+  expect_invalid_argument(vuora_drop_monitor_frame(session_, 256, nullptr), "less than 16, got 256");
+  expect_invalid_argument(vuora_set_open_monitors(session_, 0), "at least one monitor");
+  expect_invalid_argument(vuora_set_open_monitors(session_, 0x10001), "lowest 16 bits");
+}
+
 TEST_F(ApiTest, NumbersAndCountsFramesFromSeveralThreads) {
   ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
   std::array<std::uint64_t, 200> indexes{};

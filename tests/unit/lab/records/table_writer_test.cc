@@ -60,12 +60,12 @@ TEST(TableWriterDeathTest, KeepsRowsThroughSigkillAndContinuesAfterThem) {
 
 TEST(TableWriterTest, WritesNoPaddingBytes) {
   const TemporaryDirectory directory;
-  write_part(directory, "a", 0, 1);
-  CapturedRow row;
+  TableWriter<OutcomeRow>(directory.get_path(), "a").append_row({});
+  OutcomeRow row;
   std::as_writable_bytes(std::span(&row, 1)).back() = std::byte{0xff};
-  TableWriter<CapturedRow>(directory.get_path(), "b").append_row(row);
-  EXPECT_EQ(read_file(directory.get_path() / "tables/captured/a.rows"),
-            read_file(directory.get_path() / "tables/captured/b.rows"));
+  TableWriter<OutcomeRow>(directory.get_path(), "b").append_row(row);
+  EXPECT_EQ(read_file(directory.get_path() / "tables/outcomes/a.rows"),
+            read_file(directory.get_path() / "tables/outcomes/b.rows"));
 }
 
 TEST(TableWriterTest, RejectsDamagedPart) {

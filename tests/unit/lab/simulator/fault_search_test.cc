@@ -81,6 +81,8 @@ INSTANTIATE_TEST_SUITE_P(Fleet, FaultSeedTest, testing::Range(kFirstFleetSeed, k
 INSTANTIATE_TEST_SUITE_P(Account, FaultSeedTest,
                          testing::Range(kFirstAccountSeed, kFirstAccountSeed + kReplayedAccountSeedCount),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Monitors, FaultSeedTest, testing::Range(kFirstMonitorSeed, kFirstMonitorSeed + 20),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Regression, FaultSeedTest, testing::ValuesIn(read_regression_seeds()),
                          testing::PrintToStringParamName());
 

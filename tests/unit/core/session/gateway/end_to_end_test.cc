@@ -271,6 +271,45 @@ TEST_F(EndToEndTest, DeliversAudioOnceAndAcceptsRestartedSource) {
   EXPECT_THROW(desktop_->send_audio(ByteVector(kMaxApplicationMessageSize + 1), get_time()), InputError);
 }
 
+TEST_F(EndToEndTest, GrantsOnlyTheMonitorThatOpensOrWhoseDecoderFails) {
+  const auto submit_monitor_frame = [&](MonitorId monitor_id, std::string_view text, bool is_keyframe) {
+    desktop_->submit_frame({view_as_bytes(text), get_time(), is_keyframe, std::nullopt, false, monitor_id}, get_time());
+    run_for(100ms);
+  };
+  const auto take_granted_monitors = [&] {
+    run_for(100ms);
+    std::vector<int> monitor_ids;
+    for (const KeyframeGrant& grant : std::exchange(desktop_events_.grants, {})) {
+      monitor_ids.push_back(grant.monitor_id.value());
+    }
+    return monitor_ids;
+  };
+  start_session();
+  submit_monitor_frame(0, "first", true);
+  EXPECT_THROW(submit_monitor_frame(2, "closed", true), InputError);
+  desktop_events_.grants.clear();
+  desktop_->set_open_monitors(0b101);
+  EXPECT_THAT(take_granted_monitors(), ElementsAre(2));
+  submit_monitor_frame(2, "third", true);
+  submit_monitor_frame(0, "first delta", false);
+  submit_monitor_frame(2, "", false);
+  EXPECT_THAT(take_granted_monitors(), IsEmpty());
+  client_->request_monitor_keyframe(0, get_time());
+  submit_monitor_frame(0, "undecodable", false);
+  submit_monitor_frame(2, "third delta", false);
+  EXPECT_THAT(take_granted_monitors(), ElementsAre(0));
+  submit_monitor_frame(0, "first again", true);
+  client_->request_keyframe(get_time());
+  EXPECT_THAT(take_granted_monitors(), testing::UnorderedElementsAre(0, 2));
+  desktop_->set_open_monitors(0b001);
+  submit_monitor_frame(0, "only", true);
+  run_for(2s);
+
+  EXPECT_THAT(take_granted_monitors(), IsEmpty());
+  EXPECT_THAT(client_events_.outcomes, ElementsAre("first", "third", "first delta", "encoder_skipped", "reference_lost",
+                                                   "third delta", "first again", "only"));
+}
+
 TEST_F(EndToEndTest, AudioAgeIncludesTimeSinceCapture) {
   start_session();
   desktop_->send_audio({}, get_time() - 30ms, get_time());
