@@ -1,5 +1,5 @@
 # vuora-media is the only target that links media or X libraries.
-pkg_check_modules(media IMPORTED_TARGET libavformat libavcodec libavutil libswscale sdl2 x11 xext xtst)
+pkg_check_modules(media IMPORTED_TARGET libavformat libavcodec libavutil libswscale sdl2 x11 xdamage xext xfixes xtst)
 if(NOT media_FOUND)
   message(WARNING "vuora-media and the scenario key `video` are disabled: FFmpeg, SDL2 or X11 libraries are missing")
   return()

@@ -14,6 +14,8 @@
 namespace vuora {
 namespace {
 
+constexpr std::uint32_t kClipboardChannel = 0;
+
 std::atomic<bool> has_stop_signal = false;
 
 void handle_stop_signal(int signal) {
@@ -74,14 +76,55 @@ bool MediaSession::sleep_until(Timestamp time) const {
 
 void MediaSession::open_session(vuora_desktop_config config) {
   config.session = create_config();
-  check_status(secret_.empty() ? vuora_open_desktop(&config, &handle_)
-                               : vuora_open_desktop_with_secret(&config, secret_.data(), secret_.size(), &handle_));
+  const vuora_session_options options = create_options();
+  check_status(vuora_open_desktop_with_options(&config, &options, &handle_));
+  open_clipboard_channel();
 }
 
-void MediaSession::open_session(vuora_client_config config) {
+void MediaSession::open_session(vuora_client_config config,
+                                decltype(vuora_session_options::handle_cursor_shape) handle_cursor_shape) {
   config.session = create_config();
-  check_status(secret_.empty() ? vuora_open_client(&config, &handle_)
-                               : vuora_open_client_with_secret(&config, secret_.data(), secret_.size(), &handle_));
+  vuora_session_options options = create_options();
+  options.handle_cursor_shape = handle_cursor_shape;
+  check_status(vuora_open_client_with_options(&config, &options, &handle_));
+  open_clipboard_channel();
+}
+
+vuora_session_options MediaSession::create_options() {
+  vuora_session_options options{.struct_size = sizeof(vuora_session_options),
+                                .secret = secret_.empty() ? nullptr : secret_.data(),
+                                .secret_size = secret_.size()};
+  if (options_.plays_audio) {
+    try {
+      player_.emplace();
+      options.handle_audio_frame = [](void* self, const vuora_audio_frame* frame) {
+        get_session<MediaSession>(self).player_.value().play_frame(*frame);
+      };
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "vuora-media: no sound will play: {}\n", error.what());
+    }
+  }
+  if (options_.records_audio) {
+    recorder_.emplace([this](ByteView packet, Timestamp capture_time) {
+      if (has_been_active_)
+        vuora_send_audio_frame(handle_, packet.data(), packet.size(), capture_time.time_since_epoch().count());
+    });
+  }
+  return options;
+}
+
+void MediaSession::open_clipboard_channel() {
+  clipboard_channel_.emplace(handle_, kClipboardChannel);
+  vuora_set_channel_callback(handle_, [](void* self, std::uint32_t /*channel*/) {
+    get_session<MediaSession>(self).has_channel_change_ = true;
+  });
+}
+
+void MediaSession::synchronize_clipboard(Clipboard& clipboard) {
+  MessageChannel& channel = clipboard_channel_.value();
+  if (const std::optional<std::string> text = clipboard.poll_text()) channel.send_message(*text);
+  if (!has_channel_change_.exchange(false)) return;
+  if (std::optional<std::string> text = channel.handle_change()) clipboard.set_text(std::move(*text));
 }
 
 void MediaSession::stop_session() {
@@ -100,8 +143,10 @@ void MediaSession::finish_session() {
 
 void MediaSession::close_session() {
   if (handle_ == nullptr) return;
+  recorder_.reset();
   vuora_destroy_session(handle_);
   handle_ = nullptr;
+  player_.reset();
   std::string reasons;
   for (const auto& [reason, count] : lost_frame_counts_) {
     reasons += fmt::format("{} {} {}", reasons.empty() ? ':' : ',', count, reason);

@@ -9,6 +9,9 @@
 #include <vector>
 
 #include "core/base/time.h"
+#include "media/audio_devices.h"
+#include "media/message_channel.h"
+#include "media/x_clipboard.h"
 
 namespace vuora {
 
@@ -17,6 +20,8 @@ struct SessionOptions {
   std::string token_path;
   std::optional<std::string> secret_path;
   std::string state_path;
+  bool records_audio = false;
+  bool plays_audio = false;
 };
 
 /// Owns a libvuora session: it logs the session's events, and renews its token from the token file.
@@ -41,12 +46,15 @@ class MediaSession {
   /// Calls stop_session. Throws std::runtime_error if the session had closed for another reason than the other end's
   /// request, or if there were frames and all of them were lost.
   void finish_session();
+  /// Sends the text that was copied to `clipboard`, and gives it the other end's. Call it often, on the main thread.
+  void synchronize_clipboard(Clipboard& clipboard);
 
  protected:
   explicit MediaSession(SessionOptions options);
 
   void open_session(vuora_desktop_config config);
-  void open_session(vuora_client_config config);
+  void open_session(vuora_client_config config,
+                    decltype(vuora_session_options::handle_cursor_shape) handle_cursor_shape);
   /// Waits for the last callback. A derived class calls it in its destructor. A second call does nothing.
   virtual void close_session();
   [[nodiscard]] bool has_been_active() const { return has_been_active_; }
@@ -66,6 +74,10 @@ class MediaSession {
 
  private:
   [[nodiscard]] vuora_session_config create_config();
+  /// Also opens the audio devices.
+  [[nodiscard]] vuora_session_options create_options();
+  /// Call after the session has opened.
+  void open_clipboard_channel();
   void handle_event(const vuora_session_event& event);
   void renew_token();
 
@@ -78,6 +90,10 @@ class MediaSession {
   const char* cause_before_stop_ = nullptr;
   std::atomic<bool> has_been_active_ = false;
   std::atomic<bool> has_stop_request_ = false;
+  std::optional<AudioRecorder> recorder_;
+  std::optional<AudioPlayer> player_;
+  std::optional<MessageChannel> clipboard_channel_;
+  std::atomic<bool> has_channel_change_ = false;
   std::uint64_t frame_count_ = 0;
   std::uint64_t frame_bytes_ = 0;
   std::map<std::string_view, std::uint64_t> lost_frame_counts_;  // By reason.

@@ -30,7 +30,11 @@ ReceivingSession::ReceivingSession(const SessionOptions& options) : MediaSession
   config.handle_input_unconfirmed = [](void* /*self*/, std::uint64_t /*first_index*/, std::uint64_t event_count) {
     fmt::print(stderr, "vuora-media: {} input events may not have reached the desktop\n", event_count);
   };
-  open_session(config);
+  open_session(config, [](void* self, const std::uint8_t* data, std::size_t size) {
+    auto& session = get_session<ReceivingSession>(self);
+    const std::scoped_lock lock(session.mutex_);
+    session.cursor_shape_ = CursorImage::decode_shape({data, size});
+  });
 }
 
 void ReceivingSession::close_session() {
@@ -61,6 +65,11 @@ std::vector<DecodableFrame> ReceivingSession::take_frames(Duration timeout) {
   queued_size_ = 0;
   condition_.notify_all();
   return std::exchange(frames_, {});
+}
+
+std::optional<CursorImage> ReceivingSession::take_cursor_shape() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(cursor_shape_, std::nullopt);
 }
 
 void ReceivingSession::send_input(const ViewerMessage& message) {

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "media/cursor_shape.h"
 #include "media/decode_queue.h"
 #include "media/input_event.h"
 #include "media/media_session.h"
@@ -17,6 +18,8 @@ class ReceivingSession final : public MediaSession {
 
   /// Returns the queued frames, after waiting at most `timeout` for one.
   [[nodiscard]] std::vector<DecodableFrame> take_frames(Duration timeout);
+  /// Returns the desktop's shape, once after each change.
+  [[nodiscard]] std::optional<CursorImage> take_cursor_shape();
   void request_keyframe() { check_status(vuora_request_keyframe(get_handle())); }
   void set_max_frame_rate(std::uint32_t frame_rate) {
     check_status(vuora_set_max_frame_rate(get_handle(), frame_rate));
@@ -37,6 +40,7 @@ class ReceivingSession final : public MediaSession {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<DecodableFrame> frames_;
+  std::optional<CursorImage> cursor_shape_;
   std::size_t queued_size_ = 0;
   bool is_closing_ = false;
   bool shows_late_frames_ = false;

@@ -19,6 +19,10 @@ class SendingSession final : public MediaSession {
   void wait_for_first_grant() const;
   /// Returns the byte budget of the grant that arrived since the last call, if there is one.
   [[nodiscard]] std::optional<std::size_t> take_grant();
+  [[nodiscard]] bool has_grant() const { return byte_budget_ != kNoGrant; }
+  void set_cursor_shape(ByteView shape) {
+    check_status(vuora_set_cursor_shape(get_handle(), shape.data(), shape.size()));
+  }
   /// Returns 0 before the first target.
   [[nodiscard]] std::int64_t get_target_bit_rate() const { return target_bit_rate_; }
   /// Returns the frames per second that the session permits, at most `max_frame_rate`.

@@ -48,8 +48,11 @@ EncodedPicture VideoEncoder::encode_picture(const std::uint8_t* pixels, int row_
   check_av_call(avcodec_send_frame(codec_.get(), frame_.get()), "cannot encode a picture");
   check_av_call(avcodec_receive_packet(codec_.get(), packet_.get()), "cannot encode a picture");
   ++frame_->pts;
+  const bool is_keyframe = (packet_->flags & AV_PKT_FLAG_KEY) != 0;
+  const std::int64_t frame_bit_count = codec_->rc_max_rate / codec_->framerate.num;
   return {.payload = {packet_->data, static_cast<std::size_t>(packet_->size)},
-          .is_keyframe = (packet_->flags & AV_PKT_FLAG_KEY) != 0};
+          .is_keyframe = is_keyframe,
+          .is_rate_limited = is_keyframe || std::int64_t{packet_->size} * 8 > frame_bit_count / 2};
 }
 
 /// libavcodec passes changed limits to x264 with the next picture. No frame exceeds the buffer, but x264 enlarges a

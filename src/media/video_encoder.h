@@ -10,6 +10,7 @@ namespace vuora {
 struct EncodedPicture {
   ByteView payload;  // Valid until the next call of the encoder.
   bool is_keyframe = false;
+  bool is_rate_limited = false;  // It is a keyframe, or has used much of one frame's part of the rate.
 };
 
 /// Encodes H.264 with x264, with no delay and no keyframe that was not requested.

@@ -5,6 +5,7 @@
 #include <X11/keysym.h>
 
 #include <map>
+#include <utility>
 
 #include "core/base/error.h"
 #include "media/key_names.h"
@@ -126,6 +127,25 @@ void ViewerWindow::show_picture(const AVFrame& picture) {
                                       picture.linesize[1], picture.data[2], picture.linesize[2]) == 0,
                  "update the texture");
   draw_texture();
+}
+
+void ViewerWindow::set_cursor(CursorImage shape) {
+  SDL_ShowCursor(shape.pixels.empty() ? SDL_DISABLE : SDL_ENABLE);
+  if (shape.pixels.empty()) return;
+  SDL_Surface* surface = SDL_CreateRGBSurfaceWithFormatFrom(shape.pixels.data(), shape.width, shape.height, 32,
+                                                            shape.width * 4, SDL_PIXELFORMAT_RGBA32);
+  SDL_Cursor* cursor = SDL_CreateColorCursor(surface, shape.hotspot_x, shape.hotspot_y);
+  SDL_FreeSurface(surface);
+  if (cursor == nullptr) return;  // The hotspot is outside the image.
+  SDL_SetCursor(cursor);
+  SDL_FreeCursor(std::exchange(cursor_, cursor));
+}
+
+std::optional<std::string> ViewerWindow::find_x_display() const {
+  SDL_SysWMinfo system{};
+  SDL_VERSION(&system.version);
+  if (SDL_GetWindowWMInfo(window_, &system) == SDL_FALSE || system.subsystem != SDL_SYSWM_X11) return std::nullopt;
+  return DisplayString(system.info.x11.display);
 }
 
 bool ViewerWindow::poll_events(const InputHandler& handle_input) {

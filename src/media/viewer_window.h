@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 
+#include "media/cursor_shape.h"
 #include "media/input_event.h"
 #include "media/libav.h"
 
@@ -23,6 +24,9 @@ class ViewerWindow {
 
   /// Throws InputError unless `picture` is 8-bit 4:2:0.
   void show_picture(const AVFrame& picture);
+  void set_cursor(CursorImage shape);
+  /// Returns the name of the X display that shows the window, if one does.
+  [[nodiscard]] std::optional<std::string> find_x_display() const;
   /// Passes pending input to `handle_input`. Returns false if the user has closed the window.
   [[nodiscard]] bool poll_events(const InputHandler& handle_input);
 
@@ -41,6 +45,7 @@ class ViewerWindow {
   SDL_Window* window_ = nullptr;
   SDL_Renderer* renderer_ = nullptr;
   SDL_Texture* texture_ = nullptr;  // The renderer owns it.
+  SDL_Cursor* cursor_ = nullptr;
   SDL_Point texture_size_{};
   std::map<unsigned, std::string> x_key_names_;
   std::map<SDL_Scancode, KeyEvent> pressed_keys_;

@@ -4,7 +4,10 @@
 #include <X11/Xutil.h>
 #include <X11/extensions/XShm.h>
 #include <X11/extensions/XTest.h>
+#include <X11/extensions/Xdamage.h>
+#include <X11/extensions/Xfixes.h>
 #include <X11/keysym.h>
+#include <poll.h>
 #include <sys/shm.h>
 
 #include <cstring>
@@ -13,28 +16,14 @@
 #include <span>
 
 #include "core/base/error.h"
+#include "media/x_connection.h"
 #include "platform/io/file_descriptor.h"
 
 namespace vuora {
 namespace {
 
-using DisplayPointer = std::unique_ptr<Display, int (*)(Display*)>;
-
 /// The XTEST pointer has 10 buttons.
 constexpr std::uint8_t kMaxButton = 10;
-
-DisplayPointer open_display(const std::string& name, const char* required_extension) {
-  DisplayPointer display(XOpenDisplay(name.c_str()), XCloseDisplay);
-  if (!display) throw InputError("cannot open X display " + name);
-  // By default, Xlib ends the process on any error. With these handlers, the failed call returns.
-  XSetErrorHandler([](Display* /*display*/, XErrorEvent* /*error*/) { return 0; });
-  XSetIOErrorHandler([](Display* /*display*/) { return 0; });
-  XSetIOErrorExitHandler(display.get(), [](Display* /*display*/, void* /*user_data*/) {}, nullptr);
-  if (required_extension != nullptr && XInitExtension(display.get(), required_extension) == nullptr) {
-    throw InputError("X display " + name + " lacks the extension " + required_extension);
-  }
-  return display;
-}
 
 /// An image in memory that the X server shares.
 class SharedImage {
@@ -70,9 +59,46 @@ class SharedImage {
 
 class XCapture final : public ScreenCapture {
  public:
-  explicit XCapture(const std::string& display_name) : display_(open_display(display_name, "MIT-SHM")) {}
+  explicit XCapture(const std::string& display_name) : display_(open_display(display_name, "MIT-SHM")) {
+    Display* const display = display_.get();
+    int error_base = 0;
+    if (XDamageQueryExtension(display, &damage_event_base_, &error_base) == False ||
+        XFixesQueryExtension(display, &fixes_event_base_, &error_base) == False) {
+      throw InputError("X display " + display_name + " lacks the extension DAMAGE or XFIXES");
+    }
+    damage_ = XDamageCreate(display, DefaultRootWindow(display), XDamageReportNonEmpty);
+    XFixesSelectCursorInput(display, DefaultRootWindow(display), XFixesDisplayCursorNotifyMask);
+    XSelectInput(display, DefaultRootWindow(display), StructureNotifyMask);
+  }
+
+  bool wait_for_change(Duration timeout) override {
+    read_events();
+    if (has_changed_) return true;
+    pollfd connection{.fd = ConnectionNumber(display_.get()), .events = POLLIN | POLLRDHUP};
+    ::poll(&connection, 1, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count()));
+    if ((connection.revents & ~POLLIN) != 0) throw std::runtime_error(kConnectionLostMessage);
+    read_events();
+    return has_changed_;
+  }
+
+  std::optional<CursorImage> take_cursor_shape() override {
+    if (!std::exchange(has_new_cursor_, false)) return std::nullopt;
+    const std::unique_ptr<XFixesCursorImage, int (*)(void*)> image(XFixesGetCursorImage(display_.get()), XFree);
+    if (!image || std::max(image->width, image->height) > CursorImage::kMaxSide) return std::nullopt;
+    CursorImage shape{image->width, image->height, image->xhot, image->yhot};
+    for (const auto pixel : std::span(image->pixels, std::size_t{image->width} * image->height)) {
+      const auto alpha = (pixel >> 24) & 0xff;  // X has multiplied the colors by it.
+      for (const int shift : {16, 8, 0}) {
+        shape.pixels.push_back(alpha > 0 ? std::min(((pixel >> shift) & 0xff) * 255 / alpha, 255UL) : 0);
+      }
+      shape.pixels.push_back(alpha);
+    }
+    return shape;
+  }
 
   ScreenImage capture_image() override {
+    has_changed_ = false;
+    XDamageSubtract(display_.get(), damage_, None, None);
     resize_image();
     while (XShmGetImage(display_.get(), DefaultRootWindow(display_.get()), &image_->get_image(), 0, 0, AllPlanes) ==
            False) {
@@ -86,11 +112,22 @@ class XCapture final : public ScreenCapture {
   }
 
  private:
+  static constexpr const char* kConnectionLostMessage = "the connection to the X display was lost";
+
+  void read_events() {
+    while (XPending(display_.get()) > 0) {
+      XEvent event;
+      XNextEvent(display_.get(), &event);
+      has_changed_ |= event.type == damage_event_base_ + XDamageNotify || event.type == ConfigureNotify;
+      has_new_cursor_ |= event.type == fixes_event_base_ + XFixesCursorNotify;
+    }
+  }
+
   /// Returns false if the image already has the display's size.
   bool resize_image() {
     XWindowAttributes root;
     if (XGetWindowAttributes(display_.get(), DefaultRootWindow(display_.get()), &root) == 0) {
-      throw std::runtime_error("the connection to the X display was lost");
+      throw std::runtime_error(kConnectionLostMessage);
     }
     if (image_ && image_->get_image().width == root.width && image_->get_image().height == root.height) return false;
     image_ = std::make_unique<SharedImage>(display_.get(), root.width, root.height);
@@ -99,6 +136,11 @@ class XCapture final : public ScreenCapture {
 
   DisplayPointer display_;
   std::unique_ptr<SharedImage> image_;
+  int damage_event_base_ = 0;
+  int fixes_event_base_ = 0;
+  Damage damage_ = None;
+  bool has_changed_ = true;
+  bool has_new_cursor_ = true;
 };
 
 /// Returns the key code of each XKB key name. A display without XKEYBOARD has none, and its keys travel as keysyms.

@@ -6,6 +6,8 @@
 #include <memory>
 #include <string>
 
+#include "core/base/time.h"
+#include "media/cursor_shape.h"
 #include "media/input_event.h"
 
 namespace vuora {
@@ -21,6 +23,10 @@ class ScreenCapture {
  public:
   virtual ~ScreenCapture() = default;
 
+  /// Returns whether the screen has changed since the last capture. It may return false before `timeout`.
+  [[nodiscard]] virtual bool wait_for_change(Duration timeout) = 0;
+  /// Returns the pointer's image, once after each change that wait_for_change has seen.
+  [[nodiscard]] virtual std::optional<CursorImage> take_cursor_shape() = 0;
   [[nodiscard]] virtual ScreenImage capture_image() = 0;
 };
 

@@ -1,7 +1,10 @@
 """Real video and a live desktop, through real gateways."""
 
+import array
 import contextlib
 import ctypes
+import itertools
+import math
 import os
 import re
 import signal
@@ -348,6 +351,7 @@ class VirtualDisplay:
         self.environment = {
             **os.environ,
             "DISPLAY": self.name,
+            "SDL_AUDIODRIVER": "dummy",
             "SDL_RENDER_DRIVER": "software",
             "SDL_FRAMEBUFFER_ACCELERATION": "0",
         }
@@ -374,6 +378,22 @@ class VirtualDisplay:
         with self.open_connection() as (xlib, connection):
             xlib.XQueryKeymap(connection, keymap := ctypes.create_string_buffer(32))
         return [keycode for keycode in range(256) if int.from_bytes(keymap.raw, "little") >> keycode & 1]
+
+    def copy_text(self, start_process, text):
+        owner = start_process("xclip", "-quiet", "-selection", "clipboard", env=self.environment, stdin=subprocess.PIPE)
+        owner.stdin.write(text.encode())
+        owner.stdin.close()
+
+    def paste_text(self):
+        command = ["xclip", "-out", "-selection", "clipboard"]
+        return subprocess.run(command, env=self.environment, capture_output=True, text=True, timeout=30).stdout
+
+    def read_cursor_geometry(self):
+        """Returns the cursor's width, height and hotspot."""
+        with self.open_connection() as (_, connection):
+            get_image = ctypes.CDLL("libXfixes.so.3").XFixesGetCursorImage
+            get_image.restype = ctypes.POINTER(ctypes.c_uint16)
+            return get_image(connection)[2:6]
 
     def capture_pixels(self, screenshot_path):
         """Saves a screenshot, and returns the luminance of its pixels."""
@@ -537,3 +557,53 @@ def test_viewer_follows_a_smaller_display_and_closes_when_the_display_ends(sessi
     pair.desktop.server.terminate()
     assert (pair.sender.wait(15), pair.viewer.wait(15)) == (3, 0)
     assert "the connection to the X display was lost" in (tmp_path / "desktop.log").read_text()
+
+
+def test_copied_text_reaches_the_other_clipboard(session):
+    pair = LiveDesktop(session)
+    for source, destination, text in [
+        (pair.desktop, pair.client, "<b>Größe</b> 😀\n" * 50_000),
+        (pair.client, pair.desktop, "from the viewer"),
+    ]:
+        source.copy_text(session.start_process, text)
+        wait_until(lambda destination=destination, text=text: destination.paste_text() == text)
+
+
+def test_viewer_has_the_cursor_shape_of_the_desktop(session):
+    pair = LiveDesktop(session)
+    pair.client.run_xdotool("mousemove", "300", "200")
+    previous_geometry = pair.desktop.read_cursor_geometry()
+    subprocess.run(["xsetroot", "-cursor_name", "xterm"], env=pair.desktop.environment, check=True)
+    assert pair.desktop.read_cursor_geometry() != previous_geometry
+    wait_until(lambda: pair.client.read_cursor_geometry() == pair.desktop.read_cursor_geometry())
+
+
+def test_unchanged_display_sends_no_frames(session):
+    pair = LiveDesktop(session)
+    time.sleep(4)
+    pair.viewer.terminate()
+    assert (pair.sender.wait(15), pair.viewer.wait(15)) == (0, 0)
+    # A keyframe is followed by half a second of frames that refine it, and continuous capture would give over 40.
+    assert 1 <= int(re.search(r"(\d+) frames,", (session.directory / "desktop.log").read_text())[1]) < 25
+
+
+def find_tone_frequency(path):
+    """Returns the frequency of the last 100 ms of 48 kHz stereo samples, or None unless they are loud throughout."""
+    samples = array.array("h", path.read_bytes()[-4 * 4800 :] if path.exists() else b"")[::2]
+    if len(samples) < 4800 or any(max(samples[start : start + 240]) < 4000 for start in range(0, 4800, 240)):
+        return None
+    return 10 * sum(first < 0 <= second for first, second in itertools.pairwise(samples))
+
+
+def test_sound_and_microphone_reach_the_other_end(session, tmp_path):
+    ends = {"desktop": (["send", "--audio", "--display"], 400), "client": (["view", "--microphone"], 1000)}
+    for role, (arguments, frequency) in ends.items():
+        tone = array.array("h", (int(8000 * math.sin(2 * math.pi * frequency * (i // 2) / 48_000)) for i in range(960)))
+        (tmp_path / f"{role}.in").write_bytes(tone.tobytes() * 6000)
+        display = VirtualDisplay(session.start_process)
+        files = {"SDL_DISKAUDIOFILEIN": tmp_path / f"{role}.in", "SDL_DISKAUDIOFILE": tmp_path / f"{role}.out"}
+        environment = display.environment | files | {"SDL_AUDIODRIVER": "disk"}
+        session.start_end(role, *arguments, *[display.name] * (role == "desktop"), env=environment)
+    for role, expected_frequency in [("client", 400), ("desktop", 1000)]:
+        frequency = wait_until(lambda role=role: find_tone_frequency(tmp_path / f"{role}.out"))
+        assert frequency == pytest.approx(expected_frequency, abs=20)

@@ -51,11 +51,16 @@ CommandAction define_send_options(CLI::App& command) {
   CLI::App* source = command.add_option_group("Source")->require_option(1);
   source->add_option("--input", options->input_path, "H.264 or HEVC file, raw or in a container; - is standard input");
   CLI::Option* display = source->add_option("--display", options->display_name, "X display to stream, such as :0");
-  command.add_option("--fps", options->frame_rate, "Frames per second of the display")
+  command.add_option("--fps", options->frame_rate, "Most frames per second of the display")
       ->check(CLI::Range(10, 240))
       ->capture_default_str()
       ->needs(display);
+  command
+      .add_flag("--audio", options->session.records_audio,
+                "Send the default audio input, and play the viewer's microphone")
+      ->needs(display);
   return create_action([options, display] {
+    options->session.plays_audio = options->session.records_audio;
     if (*display) {
       send_display(options->session, options->display_name, options->frame_rate);
     } else {
@@ -72,6 +77,8 @@ CommandAction define_receive_options(CLI::App& command) {
 
 CommandAction define_view_options(CLI::App& command) {
   const auto options = define_session_options(command, "client");
+  options->session.plays_audio = true;
+  command.add_flag("--microphone", options->session.records_audio, "Send the default audio input");
   command.add_flag("--show-late-frames", options->shows_late_frames,
                    "Also display frames that arrive after their deadline, as behind a download");
   return create_action([options] { view_display(options->session, options->shows_late_frames); });
