@@ -573,9 +573,13 @@ def test_viewer_has_the_cursor_shape_of_the_desktop(session):
     pair = LiveDesktop(session)
     pair.client.run_xdotool("mousemove", "300", "200")
     previous_geometry = pair.desktop.read_cursor_geometry()
-    subprocess.run(["xsetroot", "-cursor_name", "xterm"], env=pair.desktop.environment, check=True)
-    assert pair.desktop.read_cursor_geometry() != previous_geometry
-    wait_until(lambda: pair.client.read_cursor_geometry() == pair.desktop.read_cursor_geometry())
+    # The X server refuses the image of a cursor whose owner has disconnected.
+    with pair.desktop.open_connection() as (xlib, connection):
+        cursor = ctypes.c_ulong(xlib.XCreateFontCursor(connection, 152))  # XC_xterm
+        xlib.XDefineCursor(connection, ctypes.c_ulong(xlib.XDefaultRootWindow(connection)), cursor)
+        xlib.XSync(connection, False)
+        assert pair.desktop.read_cursor_geometry() != previous_geometry
+        wait_until(lambda: pair.client.read_cursor_geometry() == pair.desktop.read_cursor_geometry())
 
 
 def test_unchanged_display_sends_no_frames(session):

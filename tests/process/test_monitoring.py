@@ -1,6 +1,7 @@
 """/metrics, `vuora status`, the alert rules and the dashboard, with a real Prometheus."""
 
 import csv
+import ctypes
 import json
 import re
 import signal
@@ -11,6 +12,7 @@ import urllib.parse
 from fleet import allocate_address, is_listening, send_request
 from host_stalls import wait_until_on_quiet_host
 from lab import PROJECT_ROOT, run_program, run_vuora, wait_until
+from live_session import load_library
 
 ALERT_FILE = PROJECT_ROOT / "packaging/monitoring/alerts.yml"
 DASHBOARD_FILE = PROJECT_ROOT / "packaging/monitoring/dashboard.json"
@@ -91,6 +93,22 @@ def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_
     assert minute[f"{minute['bottleneck']}_s"] == max(cause_seconds)
     with host_stalls.require_quiet_host():  # Each stall adds seconds of `gateway_cpu`.
         assert (False, "uplink_share") in get_bottlenecks()
+
+
+def test_status_and_metrics_count_the_audio_of_each_direction(fleet, open_session):
+    (gateway,) = fleet.start_gateways(1)
+    session = open_session([gateway], 1)
+    session.wait_for_frames()
+
+    def send_audio_until_counted(end, direction):
+        assert load_library().vuora_send_audio(end.handle, b"voice", ctypes.c_size_t(5)) == 0
+        return read_metrics(gateway)[f'vuora_audio_received_frames_total{{direction="{direction}"}}'] > 0
+
+    wait_until(lambda: send_audio_until_counted(session.desktop, "downstream"))
+    (status,) = gateway.call_api("GET", "/v1/gateways/local")["sessions"]
+    assert (status["monitors"], status["audio_down_loss_percent"], status["audio_up_loss_percent"]) == (1, 0, None)
+    assert status["audio_down_jitter_ms"] >= 0
+    wait_until(lambda: send_audio_until_counted(session.client, "upstream"))
 
 
 def test_gateway_that_keeps_stalling_is_degraded_in_status_and_metrics(fleet, open_session):

@@ -143,6 +143,11 @@ export class ClientSession {
     return this.#callWorker("setMaxFrameRate", requireInteger("framesPerSecond", framesPerSecond, 2 ** 32 - 1));
   }
 
+  /** States that the page displays `late` frames that have data, which then need no replacement. */
+  async setLateFrameDisplay(isEnabled: boolean): Promise<void> {
+    return this.#callWorker("setLateFrameDisplay", isEnabled);
+  }
+
   /** Returns how many leading bytes were accepted. After fewer than all, write the rest in `handleChannel`. */
   async writeChannel(channel: number, data: Uint8Array): Promise<number> {
     return this.#callWorker("writeChannel", requireChannel(channel), copyData(data));

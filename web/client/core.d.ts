@@ -57,6 +57,7 @@ export interface CoreClient extends StreamHandlers {
   requestKeyframe(): Result<void>;
   requestMonitorKeyframe(monitorId: number): Result<void>;
   setMaxFrameRate(framesPerSecond: number): Result<void>;
+  setLateFrameDisplay(isEnabled: boolean): Result<void>;
   writeChannel(channel: number, data: Uint8Array): Result<number>;
   readChannel(channel: number, maxSize: number): Result<Bytes>;
   getChannelBacklog(channel: number): Result<number>;

@@ -82,6 +82,7 @@ const methods: { [Name in MethodName]: MaybeAsync<WorkerMethods[Name]> } = {
   requestKeyframe: (monitorId) =>
     finishCall(monitorId === undefined ? client.requestKeyframe() : client.requestMonitorKeyframe(monitorId)),
   setMaxFrameRate: (framesPerSecond) => finishCall(client.setMaxFrameRate(framesPerSecond)),
+  setLateFrameDisplay: (isEnabled) => finishCall(client.setLateFrameDisplay(isEnabled)),
   writeChannel: (channel, data) => finishCall(client.writeChannel(channel, data)),
   readChannel: (channel, maxSize) => finishCall(client.readChannel(channel, maxSize)),
   getChannelBacklog: (channel) => finishCall(client.getChannelBacklog(channel)),

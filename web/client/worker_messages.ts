@@ -12,6 +12,7 @@ export interface WorkerMethods {
   submitCameraFrame(data: Uint8Array, isKeyframe: boolean, captureTimeMs: number): number;
   requestKeyframe(monitorId: number | undefined): void;
   setMaxFrameRate(framesPerSecond: number): void;
+  setLateFrameDisplay(isEnabled: boolean): void;
   writeChannel(channel: number, data: Uint8Array): number;
   readChannel(channel: number, maxSize: number): Bytes;
   getChannelBacklog(channel: number): number;

@@ -187,6 +187,10 @@ class BrowserClient {
     return capture_result([&] { get_open_session().set_max_frame_rate(frame_rate); });
   }
 
+  JsValue set_late_frame_display(bool is_enabled) {
+    return capture_result([&] { get_open_session().set_late_frame_display(is_enabled); });
+  }
+
   JsValue write_channel(std::uint32_t channel, const std::string& data) {
     return capture_result([&] {
       return require_stream(
@@ -291,6 +295,7 @@ EMSCRIPTEN_BINDINGS(vuora) {
       .function("requestKeyframe", &BrowserClient::request_keyframe)
       .function("requestMonitorKeyframe", &BrowserClient::request_monitor_keyframe)
       .function("setMaxFrameRate", &BrowserClient::set_max_frame_rate)
+      .function("setLateFrameDisplay", &BrowserClient::set_late_frame_display)
       .function("writeChannel", &BrowserClient::write_channel)
       .function("readChannel", &BrowserClient::read_channel)
       .function("getChannelBacklog", &BrowserClient::get_channel_backlog)

@@ -153,6 +153,30 @@ void add_frame_metrics(MetricList& metrics, const GatewayCounters& counters, con
                      ledger.bottleneck_seconds);
 }
 
+void add_audio_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
+  const EnumArray<PathDirection, AudioTotals> totals{
+      {snapshot.ledger.downstream_audio, snapshot.ledger.upstream_audio}};
+  const auto add_counts = [&](const char* name, const char* help, std::int64_t AudioTotals::* member) {
+    EnumArray<PathDirection, std::int64_t> counts;
+    for (const PathDirection direction : kEnumValues<PathDirection>) counts[direction] = totals[direction].*member;
+    metrics.add_values(name, help, "direction", counts);
+  };
+  add_counts("audio_received_frames_total", "Audio frames that reached the other end.", &AudioTotals::received_count);
+  add_counts("audio_repaired_frames_total", "Received audio frames that came from a copy.",
+             &AudioTotals::repaired_count);
+  add_counts("audio_lost_frames_total", "Audio frames lost after repair.", &AudioTotals::lost_count);
+  EnumArray<PathDirection, double> jitters;
+  for (const SessionStatus& session : snapshot.status.sessions) {
+    const auto add_jitter = [&](PathDirection direction, const AudioCounters& audio) {
+      jitters[direction] = std::max(jitters[direction], audio.jitter_us / 1e6);
+    };
+    add_jitter(PathDirection::downstream, session.client_record.downstream_audio.value);
+    add_jitter(PathDirection::upstream, session.client_record.upstream_audio.value);
+  }
+  metrics.add_values("audio_max_jitter_seconds", "Highest interarrival jitter of the sessions' audio.", "direction",
+                     jitters);
+}
+
 void add_traffic_metrics(MetricList& metrics, const LedgerTotals& ledger) {
   const auto add_states = [&](const char* name, const char* help, const auto& get_value) {
     metrics.add_family(name, help);
@@ -218,6 +242,7 @@ std::string format_metrics(const GatewaySnapshot& snapshot) {
   add_account_metrics(metrics, snapshot.status.accounts);
   add_queue_delay_histogram(metrics, snapshot.status.counters);
   add_frame_metrics(metrics, snapshot.status.counters, snapshot.ledger);
+  add_audio_metrics(metrics, snapshot);
   add_traffic_metrics(metrics, snapshot.ledger);
   add_storage_metrics(metrics, snapshot.ledger_health);
   add_fleet_metrics(metrics, snapshot);

@@ -51,6 +51,16 @@ std::string_view explain_session(const Json& report) {
   return explain_bottleneck(parse_enum<Bottleneck>(report.value("bottleneck", "")).value_or(Bottleneck::none));
 }
 
+/// Both are null for a direction that has had no audio.
+Json compute_audio_loss_percent(const AudioCounters& audio) {
+  const auto lost_count = static_cast<double>(audio.lost_count);
+  return audio.received_count > 0 ? Json(100 * lost_count / (static_cast<double>(audio.received_count) + lost_count))
+                                  : Json();
+}
+Json convert_audio_jitter(const AudioCounters& audio) {
+  return audio.received_count > 0 ? Json(audio.jitter_us / 1e3) : Json();
+}
+
 Json describe_session_status(const SessionStatus& session) {
   const LedgerTotals totals =
       derive_totals({.gateway = GatewayCopy{session.gateway_record}, .client = session.client_record});
@@ -66,6 +76,11 @@ Json describe_session_status(const SessionStatus& session) {
           {"link_mbps", session.path.estimate.capacity.to_mbps()},
           {"shown_frames", totals.shown_frame_count},
           {"lost_frames", sum_causes(totals.lost_frame_counts)},
+          {"monitors", session.monitor_count},
+          {"audio_down_loss_percent", compute_audio_loss_percent(session.client_record.downstream_audio.value)},
+          {"audio_down_jitter_ms", convert_audio_jitter(session.client_record.downstream_audio.value)},
+          {"audio_up_loss_percent", compute_audio_loss_percent(session.client_record.upstream_audio.value)},
+          {"audio_up_jitter_ms", convert_audio_jitter(session.client_record.upstream_audio.value)},
           {"client_address", session.client_address ? Json(format_address(*session.client_address)) : Json()}};
 }
 
