@@ -38,6 +38,10 @@ def test_limits_apply_to_running_sessions(fleet, open_session):
     third.wait_for_frames()
     assert get_account_status(gateway)["active_sessions"] == 3
 
+    gateway.run_command("account", "remove", ACCOUNT)
+    wait_until(lambda: not get_account_status(gateway))
+    third.wait_for_frames()
+
 
 def test_command_refuses_invalid_settings(fleet):
     (gateway,) = fleet.start_gateways(1)

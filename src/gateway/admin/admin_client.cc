@@ -37,6 +37,8 @@ Json AdminClient::send_post(const std::string& path, const Json& body) {
   return send_call({"POST", path, format_request_body(body)});
 }
 
+Json AdminClient::send_delete(const std::string& path) { return send_call({"DELETE", path}); }
+
 Json AdminClient::send_put(const std::string& path, const Json& body) {
   return send_call({"PUT", path, format_request_body(body)});
 }

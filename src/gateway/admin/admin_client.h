@@ -19,6 +19,7 @@ class AdminClient {
   // These throw InputError if the gateway refuses the request, and std::runtime_error for any other failure.
   Json send_get(const std::string& path);
   Json send_post(const std::string& path, const Json& body);
+  Json send_delete(const std::string& path);
   Json send_put(const std::string& path, const Json& body);
 
  private:

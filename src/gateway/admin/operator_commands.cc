@@ -36,6 +36,11 @@ std::string encode_percent(std::string_view text) {
   return encoded;
 }
 
+std::string format_account_path(const std::string& name) {
+  if (name.empty()) throw InputError("the account's name must not be empty");
+  return "/v1/accounts/" + encode_percent(name);
+}
+
 /// JSON would turn NaN and infinity into null, which means no limit.
 Json format_rate_limit(double mbps) { return std::isfinite(mbps) ? Json(mbps) : Json(fmt::to_string(mbps)); }
 
@@ -80,16 +85,19 @@ void print_sessions(AdminClient& client, const std::optional<std::string>& accou
 }
 
 Json send_account_change(AdminClient& client, const AccountChange& change) {
-  if (change.name.empty()) throw InputError("the account's name must not be empty");
   Json body = Json::object();
   if (change.weight) body["weight"] = *change.weight;
   if (change.max_mbps) body["max_mbps"] = format_rate_limit(*change.max_mbps);
   if (change.max_sessions) body["max_sessions"] = *change.max_sessions;
-  return client.send_put("/v1/accounts/" + encode_percent(change.name), body);
+  return client.send_put(format_account_path(change.name), body);
 }
 
 void request_account_change(AdminClient& client, const AccountChange& change, TableFormat format) {
   print_json_rows(std::cout, format, send_account_change(client, change));
+}
+
+void request_account_removal(AdminClient& client, const std::string& name, TableFormat format) {
+  print_json_rows(std::cout, format, client.send_delete(format_account_path(name)));
 }
 
 void print_accounts(AdminClient& client, TableFormat format) {

@@ -42,6 +42,7 @@ struct AccountChange {
 /// Returns the new settings, and prints nothing.
 Json send_account_change(AdminClient& client, const AccountChange& change);
 void request_account_change(AdminClient& client, const AccountChange& change, TableFormat format);
+void request_account_removal(AdminClient& client, const std::string& name, TableFormat format);
 void print_accounts(AdminClient& client, TableFormat format);
 
 void request_key_rotation(AdminClient& client, std::optional<std::uint32_t> overlap_s, TableFormat format);
