@@ -86,12 +86,7 @@ The budget without the probe changes failed 23 of 10,000 ordinary and 123 of 20,
 ordinary ones break `fair_share` or `pacing_rate`. Four fail with `vuora/3` alone, and with 12 other values of `seed` each, they fail 13 of 84 runs,
 against 12 at 779f3ced. The final design fails 3 of 500 unseen seeds of large fleets.
 
-## Open
+## What it left
 
-- **Real processes that share saturated cores still collapse.** With gateways, ends and PostgreSQL on two cores of a busy machine, 300 sessions on
-  6 gateways did not recover from a restart within 40 s (38 dials each) or from a pause, and one of three logins collapsed too. The ends' threads ran
-  up to 2 s late. With 1,000 sessions on 10 gateways, a pause moved 3 to 6 sessions, but CPU time stayed at three times its rest level. Neither is traced.
-  These gateways are under the 500 sessions that slow the probes, and the simulator charges no end for a probe. To try next: slow the probes after any late
-  echo, and count none of an end's own lateness as a gateway's.
-- At 750 sessions for each gateway, a restart costs 9.4 dials, where the target is 8. One end waits for a handshake, and the other dials on.
-- Sessions move between gateways that a congested network makes equally bad. No rule limits a session's moves.
+Real processes that shared saturated cores still collapsed, and sessions moved between equally bad gateways. [The next design](fleet-overload.md) has the causes.
+At 750 sessions for each gateway, a simulated restart cost 9.4 dials, because one end waits for a handshake while the other dials on.

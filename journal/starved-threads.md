@@ -14,6 +14,8 @@ worker's three sessions showed no frame, while the other threads were mostly idl
 | Give up the workers for a fixed time, with back-off | One false alarm halves a gateway of two cores for that time, and each return freezes a worker again. |
 | **Give them up until a probe succeeds** | A false alarm costs 8 ms of one thread, and a starved thread never holds a worker again. |
 
+The probes of a gateway back off to one in 4 s, because they took [a sixth of a saturated machine](fleet-overload.md).
+
 A thread is starved when it was preempted, and got under a quarter of at least 20 ms that it spent in workers. The count of
 involuntary context switches tells that from a stop of the whole process, after which every thread is needed at once.
 

@@ -84,8 +84,8 @@ TEST(FleetDialTest, PauseOfTheFleetCostsABoundedNumberOfDials) {
       create_zoned_scenario(12, 100, format_fleet_events(R"(at_s = 3, action = "pause_gateway", duration_s = 6)")));
 
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
-  // Six for each end, and new standbys while the list of members, whose leases have expired, is incomplete.
-  EXPECT_LE(count_max_dials(run, 3s), 20);
+  // Three for each end, and new standbys while the list of members, whose leases have expired, is incomplete.
+  EXPECT_LE(count_max_dials(run, 3s), 14);
 }
 
 TEST(FleetDialTest, LastingLossAtEveryGatewayOfASmallFleetCostsFewDials) {
