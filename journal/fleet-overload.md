@@ -38,12 +38,13 @@ were 25 to 100 ms late, under the threshold. Two things had no bound:
 
 - A session on a degraded gateway asked for referrals, and those dials were exempt from the budget. One made 45 in 25 s. Now every handshake
   of a session whose primary answers is charged.
-- 48 of 120 gateways were evacuated for stolen time within 10 s, which overloaded the rest. A cap on ejected gateways would break promise 5 for
-  a gray failure of a zone. So beyond a tenth of the fleet only those sessions leave that have seen a stall of 100 ms. Faults that start together
-  are detected before gossip reports them, and so still move their sessions.
+- 48 of 120 gateways were evacuated for stolen time within 10 s, which overloaded the rest. Sessions then moved between equally bad ones.
 
-With these, and a limit on repeated moves, 3,000 sessions made 14 dials each in place of 40, and 230 `client_report` moves in place of 1,900.
-Those are single runs on two different clusters.
+The first answer kept sessions without a stall of 100 ms on their gateway once a tenth of the fleet was degraded, and limited every session to two
+such moves in 40 s. 3,000 sessions then made 14 dials each in place of 40, and 230 `client_report` moves in place of 1,900, in single runs on two
+different clusters. But an independent review broke promise 5 with both rules in a calm fleet: three cuts in turn took 3.1 s, and a fourth stalling
+gateway kept its sessions beside five idle ones. The gate's seeds draw no such case. The cap is gone, because the promise has sessions leave whenever a healthy gateway
+has room. The limit on moves now needs two gateways that are 25 ms late together.
 
 ## Wrong guesses
 

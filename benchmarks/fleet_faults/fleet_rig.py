@@ -270,7 +270,9 @@ class FleetRig:
         return lambda session_id: start_time + session_id * interval_s
 
     def count_traffic(self) -> collections.Counter[str]:
-        counts = sum((count_traffic(process.pid) for process in self.end_processes["client"]), collections.Counter())
+        counts: collections.Counter[str] = collections.Counter()
+        for process in self.end_processes["client"]:
+            counts += count_traffic(process.pid)
         gateway_counts = count_traffic(os.getpid())
         return counts + collections.Counter({f"gateway {name}": gateway_counts[name] for name in gateway_counts})
 

@@ -65,6 +65,7 @@ class ConnectionSet {
   [[nodiscard]] bool is_empty() const { return connections_.empty(); }
   /// Returns the minimum to the gateway that echoed last.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  [[nodiscard]] bool is_fleet_unsteady(Timestamp now) const { return overload_.is_unsteady(now); }
   [[nodiscard]] Duration get_tolerance() const { return overload_.get_tolerance(); }
   [[nodiscard]] GatewayRanking& get_ranking() { return policy_.get_ranking(); }
   [[nodiscard]] ProbePacer& get_probes() { return probes_; }
@@ -482,19 +483,20 @@ class ConnectionSet {
       lateness = std::max(lateness, common_silence);
     }
     connection.get_echoes().record_lateness(lateness, now);
-    overload_.set_common_lateness(compute_common_lateness(), now);
+    update_common_lateness(now);
     for (Connection& other : *this) other.get_echoes().set_tolerance(overload_.get_tolerance());
   }
 
-  /// Returns the lateness that two gateways share, or that of the only one.
-  [[nodiscard]] Duration compute_common_lateness() const {
+  /// Takes the lateness that two gateways share, or that of the only one.
+  void update_common_lateness(Timestamp now) {
     boost::container::static_vector<Duration, kMaxConnectionCount> values;
     for (const Connection& connection : *this) {
       if (connection.is_established() && connection.get_echoes().has_lateness_sample())
         values.push_back(connection.get_echoes().get_lateness());
     }
     std::ranges::sort(values, std::greater{});
-    return values.empty() ? Duration{} : values[std::min<std::size_t>(1, values.size() - 1)];
+    const bool is_shared = values.size() > 1;
+    if (!values.empty()) overload_.set_common_lateness(values[is_shared ? 1 : 0], is_shared, now);
   }
 
   [[nodiscard]] Duration get_dial_repeat_interval(std::size_t attempt_count) const {

@@ -66,7 +66,9 @@ bool DialPolicy::is_fleet_overloaded(Timestamp now) const {
 Timestamp DialPolicy::get_hold_end_time() const {
   Duration delay{};
   if (const std::optional<Timestamp> start_time = situation_.overload_start_time) {
-    if (situation_.count_reached_gateways() > 0) return std::max(dial_time_, *start_time) + kOverloadDialInterval;
+    // Only a second gateway can show that a late primary has a fault of its own.
+    if (situation_.count_reached_gateways() > (situation_.has_answering_primary ? 1U : 0U))
+      return std::max(dial_time_, *start_time) + kOverloadDialInterval;
     delay = kOverloadDialFactor * situation_.lateness;
   }
   // A distant client has no time to dial one gateway after another.
@@ -84,8 +86,7 @@ bool DialPolicy::is_held(const GatewayRanking::Entry& entry, Payer payer, Timest
   if (is_fleet_small() || now >= get_hold_end_time()) return false;
   if (payer != Payer::prepaid || entry.failure_count > 0) return true;
   // An end follows its desktop or a referral also in an overload, if it has too few gateways for a session in trouble.
-  return situation_.overload_start_time &&
-         (situation_.purpose == DialPurpose::standby || situation_.count_reached_gateways() >= 2);
+  return situation_.overload_start_time && situation_.count_reached_gateways() >= 2;
 }
 
 bool DialPolicy::permits_dial(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const {

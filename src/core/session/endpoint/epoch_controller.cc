@@ -22,7 +22,8 @@ constexpr Duration kMaxStopDelay = 300ms;
 // A desktop whose link works has reached another gateway by then, if there is one. If an outage has dropped the dial
 // that the silence started, its repetition comes later.
 constexpr Duration kIsolationTimeout = 750ms;
-// After two moves from answering gateways within this time, a third needs a cut of kRepeatedReportTimeout.
+// In an unsteady fleet, after two moves from answering gateways within this time, a third needs a cut of
+// kRepeatedReportTimeout.
 constexpr Duration kSuspicionMoveWindow = 40s;
 constexpr Duration kRepeatedReportTimeout = 3s;
 
@@ -313,7 +314,7 @@ bool EpochController::is_primary_stalling(Timestamp now) const {
 }
 
 bool EpochController::has_moved_too_often(Timestamp now) const {
-  return suspicion_move_times_.back() > now - kSuspicionMoveWindow && !connections_.get_policy().is_fleet_small();
+  return suspicion_move_times_.back() > now - kSuspicionMoveWindow && connections_.is_fleet_unsteady(now);
 }
 
 bool EpochController::is_primary_reported(Timestamp now) const {

@@ -85,7 +85,8 @@ class EpochController {
   void track_outage(Timestamp now);
   /// Reports whether the gateways that answer are all full or draining, and returns whether any of those is full.
   bool update_refusal(const Placement::Decision& decision, MoveCause cause, Timestamp now);
-  /// Returns whether the session has left so many answering gateways lately that its own network is the likely cause.
+  /// Returns whether the session has left so many answering gateways lately, and the others are so unsteady, that the
+  /// network is the likely cause.
   [[nodiscard]] bool has_moved_too_often(Timestamp now) const;
   /// Returns whether the client has reported the primary as failed, for long enough to leave it.
   [[nodiscard]] bool is_primary_reported(Timestamp now) const;

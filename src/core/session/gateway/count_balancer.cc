@@ -42,7 +42,6 @@ FleetCounts summarize_counts(std::span<const std::optional<GatewayLoad>> loads) 
   for (const std::optional<GatewayLoad>& load : loads) {
     if (!load || load->availability == Availability::draining) continue;
     ++counts.gateway_count;
-    if (load->availability == Availability::degraded) ++counts.degraded_count;
     counts.mean_count += load->session_count;
     counts.max_mean_count += load->session_count + (1U << count_rounded_bits(load->session_count)) - 1;
     if (load->availability == Availability::available) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <mutex>
 #include <span>
 
@@ -14,12 +13,6 @@ struct FleetCounts {
   double max_mean_count = 0;               // The upper bound.
   std::optional<std::uint32_t> min_count;  // Of those that are `available`.
   std::size_t gateway_count = 0;
-  std::size_t degraded_count = 0;
-
-  /// Returns whether so many gateways are degraded that their sessions would overload the others.
-  [[nodiscard]] bool is_widely_degraded() const {
-    return degraded_count > std::max<std::size_t>(2, gateway_count / 10);
-  }
 
   /// Returns whether a gateway with `session_count` sessions should get those that others give up.
   [[nodiscard]] bool is_among_emptiest(std::size_t session_count) const;

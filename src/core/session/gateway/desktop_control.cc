@@ -150,11 +150,6 @@ Availability DesktopControl::get_availability(Timestamp now) const {
   const bool has_started = flow_ || (connection != nullptr && connection->get_client_status().highest_epoch > 0);
   if (is_refusal && has_started && context_.core.has_session_slot()) return Availability::congested;
   if (availability != Availability::degraded) return availability;
-  // Where many hosts lose time, one whose stalls are too short to cost a frame is as good as any.
-  if (context_.core.get_health().find_degradation(now) == DegradationCause::process_stalls &&
-      !health_.has_reported_stall() && context_.core.get_fleet().get_counts().is_widely_degraded()) {
-    return flow_ || context_.core.has_session_slot() ? Availability::available : Availability::full;
-  }
   if (!flow_) return context_.core.has_session_slot() || moves_.has_kept_slot() ? availability : Availability::full;
   // An active session has no reason to leave once the fault has ended.
   return context_.core.get_health().is_fault_current(now) ? availability : Availability::available;

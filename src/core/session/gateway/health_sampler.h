@@ -19,7 +19,6 @@ class HealthSampler {
   [[nodiscard]] GatewayHealth describe_health(Timestamp now) const;
   /// Returns whether the desktop's stream is silent, or has recently stalled for long enough to lose frames.
   [[nodiscard]] bool has_stalled_stream(Timestamp now) const;
-  [[nodiscard]] bool has_reported_stall() const { return heartbeat_ && heartbeat_->stall_duration.milliseconds > 0; }
   [[nodiscard]] bool is_on_busy_gateway() const { return is_active_ && !needs_extra_samples(); }
   /// Submits a sample if one is due. It needs no timer, because heartbeats call it.
   void poll_sample(const SessionPeers& peers, Timestamp now) {

@@ -88,6 +88,16 @@ TEST(FleetDialTest, PauseOfTheFleetCostsABoundedNumberOfDials) {
   EXPECT_LE(count_max_dials(run, 3s), 14);
 }
 
+TEST(FleetDialTest, SessionsLeaveAFourthStallingGatewayForTheHealthyOnes) {
+  std::string events;
+  for (const int gateway : {0, 1, 2, 3}) {
+    events += fmt::format(
+        R"({{ at_s = {}, gateway = {}, action = "pause_gateway", duration_s = 0.04, repeat_every_s = 0.1, repeat_count = {} }},)",
+        gateway < 3 ? 3 : 8, gateway, gateway < 3 ? 99 : 49);
+  }
+  EXPECT_THAT(SimulatedRun(create_zoned_scenario(13, 100, events)).get_failures(), testing::IsEmpty());
+}
+
 TEST(FleetDialTest, LastingLossAtEveryGatewayOfASmallFleetCostsFewDials) {
   const SimulatedRun run(R"(
     duration_s = 40

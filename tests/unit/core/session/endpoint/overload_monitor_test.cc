@@ -9,7 +9,7 @@ class OverloadMonitorTest : public testing::Test {
  protected:
   void receive_echoes(Duration lateness, Duration duration) {
     for (const Timestamp end_time = now_ + duration; now_ < end_time;) {
-      monitor_.set_common_lateness(lateness, now_ += 100ms);
+      monitor_.set_common_lateness(lateness, true, now_ += 100ms);
       monitor_.update_state(0s, now_);
     }
   }

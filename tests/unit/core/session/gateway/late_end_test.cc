@@ -9,7 +9,10 @@ namespace {
 
 class LateEndTest : public testing::Test {
  protected:
-  LateEndTest() { fleet_.run_for(3s); }
+  LateEndTest() {
+    fleet_.desktop_delay = 10ms;
+    fleet_.run_for(3s);
+  }
 
   /// Lets `end` run for 10 ms in each 600.
   void starve_end(FleetEnd& end, Duration duration) {
@@ -37,6 +40,27 @@ class LateEndTest : public testing::Test {
     EXPECT_TRUE(std::any_of(client_.loss_reasons.rbegin(), std::next(client_.loss_reasons.rbegin(), 60), is_shown));
   }
 
+  /// Cuts the client off from five primaries in turn, for 1.5 s each. The desktop pauses for `pause` in each 100 ms.
+  Epoch count_moves_after_cuts(Duration pause) {
+    const auto run_unsteadily = [&](int period_count) {
+      for (int index = 0; index < period_count; ++index) {
+        desktop_.is_paused = true;
+        fleet_.run_for(pause);
+        desktop_.is_paused = false;
+        fleet_.run_for(100ms - pause);
+      }
+    };
+    const Epoch epoch = client_.last_event.epoch;
+    for (int count = 0; count < 5; ++count) {
+      TestGateway& primary = fleet_.get_gateway(client_.last_event.gateway_id);
+      primary.filter_packet = [](const TestPacket& packet) { return !packet.is_datagram; };
+      run_unsteadily(15);
+      primary.filter_packet = [](const TestPacket&) { return true; };
+      run_unsteadily(40);
+    }
+    return client_.last_event.epoch - epoch;
+  }
+
   TestFleet fleet_{12};
   FleetDesktop& desktop_ = fleet_.start_desktop();
   FleetClient& client_ = fleet_.start_client();
@@ -56,20 +80,9 @@ TEST_F(LateEndTest, StarvedClientStillLeavesADeadGateway) {
   EXPECT_NE(client_.last_event.gateway_id, primary);
 }
 
-TEST_F(LateEndTest, ClientThatEachPrimaryLosesMovesAndDialsLittle) {
-  const Epoch epoch = client_.last_event.epoch;
-  const std::size_t dial_count = count_dials();
-  for (int count = 0; count < 15; ++count) {
-    TestGateway& primary = fleet_.get_gateway(client_.last_event.gateway_id);
-    primary.filter_packet = [](const TestPacket& packet) { return !packet.is_datagram; };
-    fleet_.run_for(1500ms);
-    primary.filter_packet = [](const TestPacket&) { return true; };
-    fleet_.run_for(1s);
-  }
+TEST_F(LateEndTest, SessionLeavesEachPrimaryThatIsCutOffInACalmFleet) { EXPECT_EQ(count_moves_after_cuts(0ms), 5); }
 
-  EXPECT_EQ(client_.last_event.epoch, epoch + 2);
-  EXPECT_LE(count_dials() - dial_count, 2 * (6 + 3));
-}
+TEST_F(LateEndTest, SessionStopsMovingWhileAllGatewaysAreUnsteady) { EXPECT_EQ(count_moves_after_cuts(70ms), 2); }
 
 }  // namespace
 }  // namespace vuora
