@@ -86,6 +86,26 @@ p99 of 65 ms. They were not measured apart.
 **The table predates all five corrections,** and the simulated figures all but the first. With all of them, the simulator shows 50% for 0.4
 of the mix and 51% for the calm one, but 15 light fps for 0.5 of the mix. Other changes came in between, and the cause was not separated.
 
+### With all corrections
+
+On eight cores of a busy shared Xeon VM, whose speed varied by the minute. **The target is still missed.**
+
+| Case | Shown Mbps | Light fps | Light p99, ms | Share error, % |
+| --- | --- | --- | --- | --- |
+| 0.3 of the mix: no limit, taking 1.3 cores; on one core | 2,640; 2,630 | 60; 60 | 3.2; 3.4 | 5.4; 5.2 |
+| 0.4 of the mix without a limit, taking 1.6 to 1.7 cores | 3,502, 3,471 | 60 | 12, 28 | 5, 11 |
+| The same on one core | 1,300 | 60 | 16 | 12 |
+| Half by cores, with 1.16 and 1.27 times that load | 913, 356 | 42, 14 | Infinite | 239, 610 |
+| Half by quota | 631, 487 | 15 | 131, 146 | 94, 83 |
+| Half by stolen time | 28, 28 | 6, 7 | Infinite | 281, 425 |
+| 1,200 logins to one core, of which 374 and 397 started | 99, 15 | 14, 1.4 | Infinite | |
+
+In the last case the worker stays saturated with a third of the sessions active. The refused ones keep their connections, and
+I suspect their heartbeats and probes, but did not count them. With stolen time the gateway used only 0.5 of the 0.8 cores left. A
+real-time task stands in for the hypervisor there, so the starvation detector may have suspended one of the two threads.
+
+Without segmentation offload, one run of 100 designers took 0.92 cores for 1.48 Gbps, and the TLS proxy 2.17.
+
 ## Open
 
 - A saturated worker sends a third to a half of what it sends at 90%, because overdue reads go first and hold virtual time back.
