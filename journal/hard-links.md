@@ -133,7 +133,15 @@ the first seconds carried 9, 11, 15, 20 and 27 Mbps. With the rise test that reo
 
 At 2% loss, each retransmission holds all later bytes for a round trip, which reads as another flow's queue. Counting those stalls as jitter and
 tolerating the queue raised a simulated tunnel from 4 to 13 Mbps, and its freezes from 9 to 30. With real TCP on a busy machine it gave 2 to 8 Mbps
-against 4 and 14 without, and frames waited for the socket. **Rejected.** A lossy link needs datagrams.
+against 4 and 14 without, and frames waited for the socket. **Rejected.**
+
+The comparison with WebRTC then ran on a quiet machine, with the rise test: real TCP at 2% loss carried 19.5, 24.9 and 23.8 of 25 Mbps, with a p99 of
+93 to 138 ms. So the lab's model, in which a lost retransmission costs 200 ms, is too pessimistic, and so were the busy machine's runs. A browser had
+7 to 13 Mbps before, but the earlier build did not run beside this one, so the rise test's own gain is not known.
+
+In that comparison, three figures are worse than at d94a282, which ran on other machines: the dip's p99 (32-38 ms from 17-21), the p99 at
+512 kbps (68 from 58-61), and a static screen (21.7 kbps from 19.7). None was traced. WebRTC's p99 behind the policer was 3, 59 and 45 ms, and at
+512 kbps 78, 29 and 26, so its lead there holds in most runs but not in all.
 
 ## Constants
 
