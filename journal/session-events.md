@@ -20,4 +20,7 @@ No gateway knows that a session has ended, only that its own connection has. A c
 the time of its upload, so that an outage of the archive does not expire the wait. A mirror's copy never ends an epoch, because a mirror that is merely cut off logs the same copy.
 The gateway's next start or its retirement does.
 
+Two first guesses were wrong, and lost or invented ends on a real cluster. `session_closed` is not final, because a client that closes can be replaced. And a higher epoch need not be a successor:
+a reused session id counts from 1 again, so no other start may lie between the two, and a final end is never withdrawn.
+
 The order is not causal: two gateways upload independently, so a move can precede its start. Holding a move back would need a timeout for starts that were lost.

@@ -27,6 +27,7 @@ bool has_ended_epoch(const GatewayCopy& copy, GatewayId uploader_id) {
 }
 
 /// Gives a number to a batch of the events that are ready, or -1 to an end that another epoch has followed.
+/// Epochs with another start between them belong to different uses of a session id.
 void number_ready_events(SqlConnection& connection) {
   const std::string ready_rows =
       fmt::format("ledger_events AS e WHERE number = 0 AND ready_ms <= {}", read_database_time(connection).count());
@@ -42,13 +43,21 @@ void number_ready_events(SqlConnection& connection) {
           FROM (SELECT session_id, connection_id, is_end,
                   (SELECT COALESCE(MAX(number), 0) FROM ledger_events WHERE number > 0)
                     + ROW_NUMBER() OVER (ORDER BY ready_ms, time_ms, session_id, is_end, epoch) AS number,
-                  is_end = 1 AND EXISTS (SELECT 1 FROM ledger_events AS own JOIN ledger_events AS later USING (session_id)
+                  is_end = 1 AND r.cause NOT IN (?, ?) AND EXISTS (SELECT 1 FROM ledger_events AS own JOIN ledger_events AS later USING (session_id)
                     WHERE session_id = r.session_id AND own.connection_id = r.connection_id AND own.is_end = 0
-                      AND later.is_end = 0 AND later.epoch > own.epoch AND later.time_ms >= own.time_ms - {}) AS is_followed
+                      AND later.is_end = 0 AND later.epoch > own.epoch AND later.time_ms >= own.time_ms - {}
+                      AND NOT EXISTS (SELECT 1 FROM ledger_events AS reuse
+                        WHERE reuse.session_id = own.session_id AND reuse.connection_id <> own.connection_id
+                          AND reuse.is_end = 0 AND reuse.cause = ?
+                          AND (reuse.time_ms > own.time_ms AND reuse.time_ms <= later.time_ms
+                            OR later.time_ms < own.time_ms AND reuse.time_ms <= own.time_ms
+                              AND (reuse.time_ms > later.time_ms OR own.cause = reuse.cause)))) AS is_followed
                 FROM (SELECT * FROM {} ORDER BY ready_ms, time_ms, session_id, is_end, epoch LIMIT {} {}) AS r) AS n
           WHERE e.session_id = n.session_id AND e.connection_id = n.connection_id AND e.is_end = n.is_end)",
                   kMaxEventTimeError.count(), ready_rows, kNumberingBatchSize, connection.get_dialect().skip_locked),
-      encode_row(generate_random<std::uint64_t>()), {});
+      encode_row(generate_random<std::uint64_t>(), get_enum_name(CloseReason::session_ended),
+                 get_enum_name(CloseReason::session_revoked), get_enum_name(MoveCause::session_start)),
+      {});
   connection.execute_statement("COMMIT", {}, {});
 }
 
@@ -74,8 +83,8 @@ void write_session_events(SqlConnection& connection, GatewayId uploader_id, cons
     activation_rows.push_back(encode_event(false, activation->first, get_enum_name(record.activation_cause), {}));
     if (!has_ended_epoch(*latest.gateway, uploader_id)) continue;
     const std::optional<CloseReason> reason = record.close_reason.value;
-    const bool is_final = reason == CloseReason::session_closed || reason == CloseReason::session_ended ||
-                          reason == CloseReason::session_revoked;
+    // A client that closes may be replaced by another, while the desktop runs on.
+    const bool is_final = reason == CloseReason::session_ended || reason == CloseReason::session_revoked;
     end_rows.push_back(encode_event(true, latest.get_minute(), reason ? get_enum_name(*reason) : std::string_view(),
                                     is_final ? 0ms : kSuccessorTimeout));
   }

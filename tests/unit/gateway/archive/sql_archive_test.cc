@@ -526,6 +526,30 @@ TEST_P(SessionEventTest, SessionHasOneStartOneEventForEachMoveAndOneEnd) {
   EXPECT_EQ(read_events(true), "");
 }
 
+TEST_P(SessionEventTest, ClientThatClosesAndIsReplacedEndsNoSession) {
+  upload_entry(1, make_epoch(1, RecordOrigin::final, CloseReason::session_closed));
+  EXPECT_EQ(read_events(), "start 1 session_start;");
+  upload_entry(2, make_epoch(2, RecordOrigin::live));
+  EXPECT_EQ(read_events(true), "move 2 drain;");
+}
+
+TEST_P(SessionEventTest, EachUseOfASessionIdHasItsOwnEnd) {
+  using enum CloseReason;
+  const std::vector<std::pair<Epoch, CloseReason>> epochs{{1, session_moved}, {2, session_ended}, {1, session_closed},
+                                                          {1, session_moved}, {2, session_moved}, {3, idle_timeout}};
+  for (ConnectionId id = 0; const auto& [epoch, reason] : epochs) {
+    LedgerEntry entry = make_epoch(epoch, RecordOrigin::final, reason);
+    entry.gateway.value().record.identity.connection_id = ++id;
+    upload_entry(1, entry);
+    execute_sql(fmt::format("UPDATE ledger_events SET time_ms = {0}, ready_ms = {0} WHERE connection_id = {0}", id));
+  }
+  std::string text = read_events();
+  text += read_events();
+  EXPECT_EQ(text,
+            "start 1 session_start;move 2 drain;end 2 session_ended;start 1 session_start;end 1 session_closed;"
+            "start 1 session_start;move 2 drain;move 3 drain;end 3 idle_timeout;");
+}
+
 TEST_P(SessionEventTest, EpochWithoutASuccessorEndsAfterATimeout) {
   upload_entry(1, make_epoch(1, RecordOrigin::final, CloseReason::idle_timeout));
   EXPECT_EQ(read_events(), "start 1 session_start;");
@@ -557,7 +581,7 @@ TEST_P(SessionEventTest, ConcurrentReadersSeeEveryEventOfConcurrentUploadsInOneO
     const std::shared_ptr<void> guard(nullptr, [&](void*) { --uploader_count; });
     SqlArchive archive = connect_writer();
     for (SessionId id = first_id; id < kSessionCount; id += 3)
-      archive.write_batch(1, {make_epoch(1, RecordOrigin::final, CloseReason::session_closed, id)}, {});
+      archive.write_batch(1, {make_epoch(1, RecordOrigin::final, CloseReason::session_ended, id)}, {});
   };
   const auto read_all_events = [&] {
     std::vector<std::pair<SessionId, SessionEventType>> events;
