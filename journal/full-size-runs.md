@@ -18,13 +18,13 @@ Network layout: 3,000 sessions on 12 gateways, with a storm, one silent kill and
 | a, 4 | 413a192c, TCP ingest | 4 | 40 | 99.7 | 5.6 | 571, one false | Valid; `true_reason` 39, `fair_share` 358 |
 | a, 4 | The same on 8 gateways | 7 | infinite | | 90 | 11,113 | Collapse |
 | b, 4 | 413a192c | 9 | 153 | 97.8 | 10.2 | 688 | Valid; six clauses |
-| c, 4 | With datagram ingest | 17 | infinite | 76.6 | 19 | 2,211 | Invalid |
+| c, 4 | With datagram ingest, shortly before 97a53014 | 17 | infinite | 76.6 | 19 | 2,211 | Invalid |
 | c, 4 | The same with `noqueue` | 17 | infinite | 79.4 | 24 | 2,578 | Invalid |
 | c, 4 | The same on 8 gateways | 18 | infinite | 23.8 | 93 | 15,817 | Collapse |
 | d, 4 and 8 | 6df5f05b | 21 | infinite | 68.8 | 40 | 4,862 | Invalid |
-| e, 4 | With the ends' back-off | 16 | infinite | 90.4 | 9.7 | 1,633 | Invalid |
+| e, 4 | With the ends' back-off, shortly before 89c3aa9b | 16 | infinite | 90.4 | 9.7 | 1,633 | Invalid |
 | e, 4 | The same with TCP ingest | 14 | infinite | 93.8 | 11.0 | 2,184 | Valid; seven clauses |
-| f, 6 | With a bound on moves from a gateway that answers | 19 | infinite | 85.2 | 14 | 1,451 | Invalid |
+| f, 6 | With a bound on moves, shortly before cc81616f | 19 | infinite | 85.2 | 14 | 1,451 | Invalid |
 
 The Bytes layout had 88% smooth seconds in cluster b and 64% in d, both invalid. The stolen time differs more between clusters than
 the builds do, so only rows of one cluster, or with like stolen time, compare.
@@ -38,7 +38,9 @@ time for each session-second, with a median of 2.5.
 Whole gateways were left as `gateway_degraded`, from the second second on. **Wrong guess:** that the stall threshold for the desktops' streams
 mistook delay for loss. In all but one of 16 such events the gateway's host had lost 40 to 64% of its time in the seconds around it, while the gateway's
 longest gap was mostly 20 to 80 ms. By promise 5 that is a gray failure, and the product was right. `check` saw only stalls of over 20 ms, and
-blamed it. It now counts a host's stolen time, and lists such moves as `stolen_time`.
+blamed it. Commit 5f832a15 therefore counted a host's stolen time as stalls, and listed such moves as `stolen_time`. **That was reverted,**
+because it only widened the clauses: it permitted a move from 15% of stolen time, and never required one at 30%. Clusters d to f and all
+full-size runs were judged with that rule, and failed anyway. Without it, `check` finds no cause for most of those moves.
 
 Such moves still do harm here. The sessions do not return, the other gateways fill up to their 334 slots, and in the Bytes layout all of
 the moved traffic begins to cross the network.
@@ -49,3 +51,110 @@ the moved traffic begins to cross the network.
 | --- | --- |
 | The rig wakes every 3 ms in place of 1 ms, on every other host of cluster e | The same CPU time: 51% against 49% busy. Dropped. |
 | 8 cores in place of 4, on half of cluster d | A host of the ends survived 34% stolen time and collapsed at 46%. With 4 cores, one suffered at 18% and collapsed at 40%. |
+
+## The full size
+
+**The Network layout is 120 gateways of 250 sessions, not 40 of 750,** because [a VM cannot carry more](host-network.md#sizing). Bytes has 480
+gateways, two on each host beside their sessions' ends. Each run has 10 s of logins, 5 s to settle and 60 s measured.
+
+| Runs | Product | Hosts | Kills |
+| --- | --- | --- | --- |
+| First | 6df5f05b with an early form of 89c3aa9b | 240 of 4 cores. Standbys everywhere, and the services beside sessions | 10 s into the storm |
+| Second | a3d3b06f. Its cap on degraded gateways broke promise 5 in simulation, and has since been removed | 241 of 6 cores. In Network, 22 peers for each host, and the services alone | At the storm's peak |
+
+| Figure, over all frames | Target | Network, first | Network, second | Bytes, first | Bytes, second |
+| --- | --- | --- | --- | --- | --- |
+| `check` | Passes | Invalid; 13 clauses | Invalid; 12 | Invalid; 10 | Invalid; 5 |
+| Validity scopes over 5% | 0 | 126 of 130 | 9 of 130 | 488 of 488 | 255 of 489 |
+| Stolen time: mean; hosts over 25% | | 14%; 32 | 19%; 69 | 14%; 32 | 23%; 91 |
+| Sent to clients, Gbps | 200 for Bytes | 16 | 26 | 157 | 204 |
+| Storm's peak, % of the uplink | 120 | None: its gateway had collapsed | 135, for 3 s | 128 | 133, for 3 s |
+| Light frames lost, % | | 33 | 3.0 | 9.9 | 2.8 |
+| Light p99, ms | 25 | Infinite | Infinite | Infinite | Infinite |
+| Smooth seconds, %, with the storm's | 99.5 | 40.4 | 90.5 | 68.3 | 86.6 |
+| The same without a late rig | | 60.6 | 97.4 | 99.6 | 99.5 |
+| Longest freeze, s | 2 | 66 | 35 | 40 | 10 |
+| Sessions with no picture for two whole seconds | 0 | 21,290 | 678 | 4,384 | 764 |
+| Moves for `load` or with no cause, for each 100 sessions | 1 | 43 | 7.3 | 15 | 1.2 |
+| Moves as `stolen_time`, the same | | 27 | 23 | 31 | 8.7 |
+| Dials for each session, with those for faults | 6 | 43 | 9.5 | 14.8 | 9.7 |
+| Gateway's CPU time for a session-second, ms | 3.1 for Network | 4.3 | 3.6 | 7.0 | 7.7 |
+| End of the scenario to the verdict, s | 30 | 84 | 45 | 72 | 51 |
+
+Bytes has no light group, so its light frames here are those of `office` and `home`. The cost's target is 1.25 times the lone gateways' 2.5 ms, which
+an earlier build gave on other VMs. No lone gateway ran the Bytes load. The product, the cores and the placement all changed between the first and second runs, so
+**the gain is not divided between the product and the rig.**
+
+### With and without the slow hosts
+
+The light frames of the second runs, by the stolen time of the worse of their two hosts over the 60 s. This comes from each host's own tables.
+
+| Stolen, % | Network: share of frames, % | Lost, % | Shown after 25 ms, % | Bytes: share | Lost | After 25 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Up to 5 | 1 | 0.03 | 0.6 | 10 | 1.0 | 0.3 |
+| 5 to 10 | 8 | 0.3 | 2.2 | 10 | 0.08 | 0.5 |
+| 10 to 15 | 19 | 0.3 | 6.4 | 15 | 0.1 | 1.2 |
+| 15 to 25 | 31 | 0.8 | 10.6 | 27 | 0.5 | 6.3 |
+| Over 25 | 41 | 6.5 | 29 | 38 | 6.7 | 29 |
+| **All up to 25** | 59 | 0.5 | 8.0 | 62 | 0.4 | 3.2 |
+
+The first row of Bytes includes the services' host, which etcd kept busy. The hosts over 25% cause about nine tenths of the loss. **Without them the p99
+still misses its target.** It is under 25 ms only where both hosts lose at most 5% in Network, and about 10% in Bytes.
+
+## Where the time goes
+
+The second runs. A stream takes its 75 s by definition, so the phases are those of a login, a frame and a resume, in ms. A frame's are beyond the one-way delay.
+
+| Phase | Network: half | 90% | 99% | Last | Bytes: half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Login, to the client's first datagram | 209 | 315 | 805 | 1,729 | 187 | 277 | 501 | 1,033 |
+| To the keyframe's capture | 296 | 650 | 1,962 | 22,256 | 245 | 476 | 1,155 | 11,768 |
+| To its last datagram | 13 | 53 | 139 | 223 | 24 | 89 | 174 | 213 |
+| To shown | 32 | 46 | 111 | 254 | 31 | 40 | 100 | 212 |
+| **Whole login** | **563** | **1,047** | **2,648** | **22,624** | **489** | **882** | **1,667** | **12,200** |
+| Limit: a round trip and the keyframe on its link | 60 | 60 | 66 | 111 | 76 | 76 | 111 | 111 |
+| Frame, to the gateway's queue | 4.7 | 17 | 55 | 269 | 1.2 | 14 | 70 | 225 |
+| In the queue | 0.1 | 1.5 | 27 | 215 | 0.03 | 2.9 | 82 | 221 |
+| First to last datagram | 0 | 0 | 0.3 | 205 | 0 | 0.2 | 16 | 218 |
+| To shown | 5.0 | 17 | 61 | 248 | 2.4 | 11 | 63 | 225 |
+| **Whole frame** (light in Network; all in Bytes) | **10.8** | **46** | **Never** | | **4.0** | **63** | **Never** | |
+| Limit: the frame on its link. Network adds 2 for the hosts' round trip | 0.14 | 0.25 | 0.7 | 14 | 0.8 | 2.2 | 4.6 | 51 |
+| Resume after a kill, to the move (896 and 176 sessions) | 709 | 897 | 3,112 | 4,812 | 638 | 920 | 1,416 | 1,578 |
+| To the keyframe's capture | 50 | 83 | 1,467 | 6,768 | 50 | 1,750 | 2,450 | 2,468 |
+| **Whole resume** | **812** | **1,064** | **4,348** | **10,800** | **807** | **2,718** | **3,224** | **3,454** |
+| Limit: as for a login | 58 | 60 | 60 | 74 | 52 | 61 | 74 | 74 |
+
+| Hosts' cores over the 60 s, % | Computing | Kernel, mostly sending | Disk | Stolen | Waiting | Packets a second, each way |
+| --- | --- | --- | --- | --- | --- | --- |
+| Network, first | 22 | 41 | 0.05 | 14 | 23 | 38,000 |
+| Network, second | 12 | 26 | 0.04 | 19 | 42 | 30,000 |
+| Bytes, first | 24 | 41 | 0.07 | 14 | 21 | 20,000 |
+| Bytes, second | 16 | 24 | 0.09 | 23 | 38 | 10,000 |
+
+Of the 555 busy cores in the second Network run, the gateways took about 100, the desktops 78 and the clients 76. Most of the other half is the
+VMs' tunnel. So the typical frame spends nearly all of its 11 ms outside the gateway, in crossing that tunnel twice and waiting for a virtual core.
+
+### Why the last were last
+
+- **Slower machines.** In Network, the three slowest logins were on one gateway whose host lost 72%. The three longest freezes were on one host of
+  ends that lost 60%, and so was the slowest resume. In Bytes, the slowest logins and resumes were on hosts that lost 58% and 50%.
+- **A slow host of the ends overloads itself.** That host lost 89% of its frames, and its device dropped 193,000 packets. No move can help its sessions.
+- **Gateways are left and not returned to.** 51 of 120 gateways lost over 20 sessions as `gateway_degraded`, at a steady 100 to 200 moves a second. Each
+  move costs a keyframe and a new standby, and standbys are 6 of the 9.5 dials.
+- **The pacing rate falls under stolen time.** It was under 90% in 34% of the gateway-seconds of the second Bytes run, against 1% in the first, and
+  `gateway_rate` failed 56,617 times against 222. The rule for CPU shortage is new between them and is the suspect, but stolen time rose too.
+- **The services.** With 480 gateways, three etcd members took 2.2 cores, and the gateways logged 7,800 failed renewals of their leases. Their host
+  had the longest freezes in Bytes. In Network it was 77% idle, and yet 80 gateways logged that the archive had not answered in 30 s. Neither was traced.
+
+In the first Network run the failure was of the whole fleet. 48 gateways were left within 10 s, the moved sessions gave every host 120 peers, and frames were then
+late everywhere. 500 sessions a second moved as `client_report` among equally late gateways, with 17,000 dials a second, until the end. The second run had
+760 such moves in all, against 36,500.
+
+## What stands in the way
+
+1. Hosts that lose a fifth of their time. A lone gateway fails there too, and the only quiet cluster came close at a tenth of the size. So these runs do not
+   show whether the product passes at full size on dedicated hosts.
+2. `check` cannot judge a gray failure that is made of stolen time. It needs a rule that requires such moves as well as permitting them.
+3. A session on a slow gateway should change gateways without a keyframe, and return afterwards.
+4. Even on the quiet cluster, `fair_share` failed on the storm's gateway, by up to 21%, and one `late` frame was 50 ms from its deadline. The simulator shows neither.
+5. The count of datagrams [is wrong while a device drops](host-network.md#the-queue-discipline), which probably explains `ledger_sent` and much of `flow_burst`.

@@ -8,6 +8,8 @@ are the fewest that give each of four gateways and its sessions the full-size ru
 
 ## Results
 
+The scenarios have since been resized; see [the full-size runs](full-size-runs.md).
+
 One run each, on virtual machines whose network is a tunnel in user space, with an MTU of 1,500. The build had the first form of
 the dial budget, before its limits on sustained dials and repeated moves. **Every run broke promises.**
 
