@@ -56,13 +56,17 @@ void AudioReceiver::reset_sender() {
   const AudioCounters counters = report_.frames;
   *this = {};
   report_.frames = counters;
+  previous_senders_counters_ = counters;
 }
 
 AudioReport AudioReceiver::create_report(Timestamp now) {
   report_time_ = kNever;
   last_report_time_ = now;
   report_.queue_delay = ShortDuration::from_duration(std::exchange(min_queue_delay_, Duration::max()));
-  return report_;
+  AudioReport report = report_;
+  report.frames = {};
+  report.frames.add_difference(report_.frames, previous_senders_counters_);
+  return report;
 }
 
 }  // namespace vuora

@@ -9,7 +9,7 @@ class AudioReceiver {
  public:
   /// `queue_delay` is the packet's transit beyond the lowest one. Returns how many leading frames are not new.
   [[nodiscard]] std::size_t accept_packet(const AudioPacket& packet, Duration queue_delay, Timestamp now);
-  /// Another instance has replaced the sender. The frame counters continue.
+  /// Another instance has replaced the sender. get_counters continues, and the reports' counts restart from 0.
   void reset_sender();
 
   [[nodiscard]] Timestamp get_next_timeout() const { return report_time_; }
@@ -21,6 +21,7 @@ class AudioReceiver {
   void record_packet(const AudioPacket& packet, Duration queue_delay, Timestamp now);
 
   AudioReport report_;
+  AudioCounters previous_senders_counters_;
   std::optional<std::uint64_t> next_index_;
   std::optional<std::uint64_t> next_sequence_;
   Timestamp last_arrival_time_;
