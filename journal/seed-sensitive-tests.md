@@ -93,3 +93,10 @@ Seed 1004002341 failed with 6 of 16 seeds, against none, and showed a real fault
 40 ms before its new one replaced it. An echo in that time showed the desktop as attached, so the client trusted its own stream, in which the
 gateway's `Close` then waited for TCP's back-off. Denser traffic had only moved the retransmission into that window. A client whose echoes
 stop again within the back-off now dials at once.
+
+## With repeated audio and fewer checkpoints
+
+| Fault seed | Fails at 779f3ced | Fails with both |
+| --- | --- | --- |
+| 2000097001899, `gateway_rate` | 3 of 48 | 3 of 48 |
+| 2000092000138, `fair_share` | 1 of 8 | 0 of 8 |
