@@ -139,7 +139,7 @@ VMs' tunnel. So the typical frame spends nearly all of its 11 ms outside the gat
 - **Slower machines.** In Network, the three slowest logins were on one gateway whose host lost 72%. The three longest freezes were on one host of
   ends that lost 60%, and so was the slowest resume. In Bytes, the slowest logins and resumes were on hosts that lost 58% and 50%.
 - **A slow host of the ends overloads itself.** That host lost 89% of its frames, and its device dropped 193,000 packets. No move can help its sessions.
-- **Gateways are left and not returned to.** 51 of 120 gateways lost over 20 sessions as `gateway_degraded`, at a steady 100 to 200 moves a second. Each
+- **Gateways are left and not returned to.** 51 of 120 gateways lost over 20 sessions as `gateway_degraded`, at 40 to 220 moves a second throughout. Each
   move costs a keyframe and a new standby, and standbys are 6 of the 9.5 dials.
 - **The pacing rate falls under stolen time.** It was under 90% in 34% of the gateway-seconds of the second Bytes run, against 1% in the first, and
   `gateway_rate` failed 56,617 times against 222. The rule for CPU shortage is new between them and is the suspect, but stolen time rose too.
