@@ -316,6 +316,12 @@ TEST_F(FleetLedgerTest, ProgressOfACrashedGatewayThatOutlastsARestoreCoversNoRan
   expect_gap(filter);
 }
 
+TEST_F(FleetLedgerTest, PartlyRefilledArchiveDoesNotCoverAGateway) {
+  const SegmentId id = kFirstMinute;
+  archive_.write_dependent_batch(1, {make_final_entry(10)}, {{id, {.size = 9}}}, {{id, 0}});
+  expect_gap();
+}
+
 TEST_F(FleetLedgerTest, ProgressFromAClockThatWasAheadCoversNothing) {
   archive_.write_progress(1, {kFirstMinute + 24h});
   EXPECT_FALSE(ArchiveCoverage(location_, {}, kFirstMinute).covers_gateway(1, kFirstMinute));
