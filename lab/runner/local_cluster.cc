@@ -235,7 +235,9 @@ The cluster is ready. Press Ctrl-C to stop it.
     toml::array etcd_urls;
     for (const std::string& url : etcd_ ? etcd_->get_urls() : std::vector<std::string>{}) etcd_urls.push_back(url);
     for (const Gateway& peer : gateways_) {
+      const std::string zone = exists(peer.config_file) ? load_gateway_config({peer.config_file}).core.zone : "";
       members.push_back(toml::table{{"id", peer.member.addresses.gateway_id},
+                                    {"zone", zone},
                                     {"desktop_address", peer.member.addresses.desktop_address},
                                     {"client_address", peer.member.addresses.client_address},
                                     {"peer_address", peer.member.peer_address}});

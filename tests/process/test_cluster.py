@@ -64,6 +64,17 @@ def test_restart_keeps_the_key_addresses_settings_revocations_and_ledger(tmp_pat
         open_session([read_gateway(directory)], tokens=read_printed_tokens(lines)).wait_for_frames()
 
 
+def test_restart_keeps_a_gateways_zone(tmp_path):
+    config = tmp_path / "gateway-0.toml"
+    with run_cluster(tmp_path):
+        pass
+    config.write_text('zone = "west"\n' + config.read_text().replace("zone = ''", "zone = 'west'", 1))
+
+    with run_cluster(tmp_path):
+        members = tomllib.loads((tmp_path / "gateway-1.toml").read_text())["gateways"]
+        assert [member["zone"] for member in members] == ["west", "", ""]
+
+
 def test_killed_gateway_is_restarted(tmp_path, open_session):
     with run_cluster(tmp_path / "cluster", "--gateway-count", "1") as (process, lines):
         session = open_session([read_gateway(tmp_path / "cluster")], tokens=read_printed_tokens(lines))
