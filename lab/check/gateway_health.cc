@@ -49,16 +49,6 @@ void find_stalls(GatewayRecords& gateway, RunKind kind) {
   gateway.hangs = IntervalSet(std::move(hangs));
 }
 
-std::vector<StolenSample> list_stolen_samples(std::span<const HostTimeRow> rows, std::uint32_t host_index) {
-  std::vector<StolenSample> samples;
-  for (const HostTimeRow& row : rows) {
-    if (row.host_index != host_index || row.steal_s <= 0) continue;
-    samples.push_back({{row.start_time, row.end_time},
-                       row.steal_s / (row.user_s + row.kernel_s + row.disk_wait_s + row.steal_s + row.idle_s)});
-  }
-  return samples;
-}
-
 std::vector<UplinkPhase> list_uplink_phases(const Scenario& scenario, GatewayId gateway) {
   std::vector<UplinkPhase> phases{{{-kEndOfTime, kEndOfTime}, scenario.cluster.scheduler.uplink_rate}};
   double uplink_loss_percent = 0;
@@ -135,7 +125,6 @@ void derive_gateway_health(RunRecords& run, GatewayId gateway_id) {
   GatewayRecords& gateway = run.gateways[gateway_id];
   mark_short_pauses(gateway.faults);
   find_stalls(gateway, run.status.kind);
-  gateway.stolen_samples = list_stolen_samples(run.host_times, gateway.host_index);
   gateway.uplink_phases = list_uplink_phases(run.scenario, gateway_id);
   find_gray_failures(gateway);
   std::vector<Interval> interruptions = select_fault_intervals(gateway, is_pause_or_cut);

@@ -66,12 +66,6 @@ bool is_more_degraded(const RunRecords& run, GatewayId source, GatewayId target,
          run.gateways[target].compute_degradation(window);
 }
 
-bool has_more_stolen_time(const RunRecords& run, GatewayId source, GatewayId target, Duration time) {
-  const Interval window{time - promise::kGrayWindow, time};
-  return kAlikeDegradationFraction * run.gateways[source].compute_stolen_degradation(window) >
-         run.gateways[target].compute_stolen_degradation(window);
-}
-
 bool may_have_rejoined(const GroupRecords& group, Interval interval) {
   const auto is_long = [](Interval outage) { return outage.get_length() >= promise::kConnectionTimeout; };
   return std::ranges::any_of(group.link.get_outages().find_intersecting(interval), is_long) ||
@@ -116,7 +110,6 @@ MoveEvidence find_move_cause(const RunRecords& run, const SessionRecords& sessio
     return is_worse(run, source.gateway, target, earliest_time);
   };
   if (has_evidence(is_more_degraded, kMaxGrayDecisionTime)) return MoveEvidence::degraded;
-  if (has_evidence(has_more_stolen_time, kMaxGrayDecisionTime)) return MoveEvidence::stolen_time;
   if (has_evidence(is_more_loaded, promise::kMaxResumeTime)) return MoveEvidence::load;
   const Duration excess_time = source.interval.end - kMinExcessDuration;
   if (excess_time > 0s && has_excess_sessions(run, source.gateway, excess_time) &&
@@ -128,8 +121,7 @@ MoveEvidence find_move_cause(const RunRecords& run, const SessionRecords& sessio
 }
 
 bool is_optional(MoveEvidence cause) {
-  return cause == MoveEvidence::degraded || cause == MoveEvidence::stolen_time || cause == MoveEvidence::load ||
-         cause == MoveEvidence::count;
+  return cause == MoveEvidence::degraded || cause == MoveEvidence::load || cause == MoveEvidence::count;
 }
 
 Duration find_move_gap(std::span<const Picture> pictures, Duration move_time) {

@@ -5,7 +5,7 @@
 namespace vuora {
 
 /// What the scenario and the wire show as the cause of a move, whatever the desktop called it.
-VUORA_ENUM(MoveEvidence, fault, drain, rejoin, degraded, load, count, none, stolen_time);
+VUORA_ENUM(MoveEvidence, fault, drain, rejoin, degraded, load, count, none);
 
 struct SessionMove {
   MoveEvidence cause = MoveEvidence::none;

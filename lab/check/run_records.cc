@@ -291,25 +291,6 @@ double GatewayRecords::compute_degradation(Interval window) const {
   return degradation + (to_seconds(interrupted_time) / to_seconds(promise::kMinGrayInterruption));
 }
 
-double GatewayRecords::compute_stolen_degradation(Interval window) const {
-  const auto find_first_sample = [&](Duration time) {
-    return std::ranges::upper_bound(stolen_samples, time, {},
-                                    [](const StolenSample& sample) { return sample.interval.end; });
-  };
-  Duration max_stolen_time{};
-  for (auto first = find_first_sample(window.begin); first != stolen_samples.end(); ++first) {
-    const Duration begin = std::max(first->interval.begin, window.begin);
-    const Interval part{begin, std::min(begin + promise::kGrayWindow, window.end)};
-    double stolen_s = 0;
-    for (auto sample = first; sample != stolen_samples.end() && sample->interval.begin < part.end; ++sample)
-      stolen_s += sample->fraction * to_seconds(sample->interval.compute_overlap(part));
-    max_stolen_time = std::max(max_stolen_time, from_seconds(stolen_s));
-    if (part.end == window.end) break;
-  }
-  if (max_stolen_time <= promise::kMaxStall) return 0;
-  return to_seconds(max_stolen_time) / to_seconds(promise::kMinGrayInterruption);
-}
-
 bool GatewayRecords::has_gray_failure(Interval interval) const {
   return std::ranges::any_of(gray_failures,
                              [&](const GrayFailure& item) { return item.interval.intersects(interval); });
@@ -317,8 +298,7 @@ bool GatewayRecords::has_gray_failure(Interval interval) const {
 
 bool GatewayRecords::has_failed(Interval interval) const {
   if (hangs.compute_overlap(interval) > promise::kMaxStall) return true;
-  const Interval window{interval.begin - kMaxGrayDecisionTime, interval.end};
-  if (compute_degradation(window) > 0 || compute_stolen_degradation(window) > 0) return true;
+  if (compute_degradation({interval.begin - kMaxGrayDecisionTime, interval.end}) > 0) return true;
   return has_matching_fault(faults, interval, [](const Fault& fault) {
     return fault.permits_failover && fault.event->action != Action::drain_gateway;
   });

@@ -108,12 +108,6 @@ struct AttachedLoad {
   std::int32_t total_weight = 0;
 };
 
-/// The part of its host's CPU time that the hypervisor took in `interval`, as the host's kernel counted it.
-struct StolenSample {
-  Interval interval;
-  double fraction = 0;
-};
-
 struct GatewayRecords {
   std::uint32_t host_index = 0;
   std::vector<WireSample> wire;           // By time.
@@ -122,8 +116,7 @@ struct GatewayRecords {
   std::vector<Fault> faults;
   IntervalSet stalls;  // When the process did not run: injected pauses, and those of up to 300 ms that its host caused.
   IntervalSet hangs;   // The longer ones that its host caused.
-  IntervalSet interruptions;                 // Its stalls and cuts.
-  std::vector<StolenSample> stolen_samples;  // By time.
+  IntervalSet interruptions;  // Its stalls and cuts.
   std::vector<UplinkPhase> uplink_phases;
   std::vector<GrayFailure> gray_failures;
   std::vector<AttachedSession> attached_sessions;               // Complete only if this shard judges the gateway.
@@ -133,8 +126,6 @@ struct GatewayRecords {
   /// Returns how much of a gray failure the gateway had in `window`, which is 1 at promise 5's thresholds. Stalls of up
   /// to 300 ms in all do not count, nor does loss of up to 2%, or a lone cut of under 10% of promise 5's window.
   [[nodiscard]] double compute_degradation(Interval window) const;
-  /// The same for its host's stolen time, in the worst 2 s of `window`. That is many stalls, each too short to observe.
-  [[nodiscard]] double compute_stolen_degradation(Interval window) const;
   [[nodiscard]] bool has_gray_failure(Interval interval) const;
   [[nodiscard]] WireBytes sum_wire_bytes(Interval interval) const;
   /// Returns nothing if the gateway took no sample in `interval`.

@@ -266,30 +266,6 @@ TEST(MoveChecksTest, AcceptsDelayedMoveOnlyAfterFaultOrOver300MillisecondsOfStal
   EXPECT_EQ(judge_delayed_move("action = 'set_uplink'\nloss_percent = 5"), "");
 }
 
-TEST(MoveChecksTest, AcceptsMoveOnlyFromHostThatLostOver300MillisecondsOfTwoSeconds) {
-  const auto judge_move = [](double source_fraction, double target_fraction, Duration stolen_end_time = 6s) {
-    SyntheticRun run("cluster.gateway_count = 2" + SyntheticRun::format_group("a", 1));
-    run.add_stream({.end = 5s});
-    OutcomeRow& outcome = run.get_rows<OutcomeRow>().back();
-    outcome.is_shown = outcome.is_decoded = false;
-    outcome.reason = LossReason::gateway_failed;
-    run.add_stream({.gateway = 1, .begin = 5s});
-    run.add_row(GatewayHostRow{.gateway = 1, .host_index = 1});
-    for (std::uint32_t host_index = 0; const double fraction : {source_fraction, target_fraction}) {
-      for (Duration time{}; time < stolen_end_time; time += 250ms)
-        run.add_row(HostTimeRow{host_index, time, time + 250ms, 0, 0, 0, fraction, 1 - fraction});
-      ++host_index;
-    }
-    return run.find_broken_clauses();
-  };
-  EXPECT_EQ(judge_move(0, 0), "true_reason failover_cause");
-  EXPECT_EQ(judge_move(0.14, 0), "true_reason failover_cause");
-  EXPECT_EQ(judge_move(0.16, 0), "");
-  EXPECT_EQ(judge_move(0, 0.5), "true_reason failover_cause");
-  EXPECT_EQ(judge_move(0.5, 0.4), "failover_cause");
-  EXPECT_EQ(judge_move(0.5, 0, 1500ms), "true_reason failover_cause");
-}
-
 TEST(MoveChecksTest, AcceptsRebalancingOnlyFromSaturatedGatewayAndNeverBack) {
   EXPECT_EQ(judge_moves(8, {2s}), "");
   EXPECT_EQ(judge_moves(6, {2s}), "failover_cause");
