@@ -193,12 +193,15 @@ bool has_archive_schema(SqlConnection& connection) { return read_archive_schema(
 void create_archive_schema(SqlConnection& connection) {
   connection.begin_write_transaction();
   connection.execute_statement(std::string(connection.get_dialect().lock_schema), {}, {});
-  if (!has_archive_schema(connection)) {
+  // A whole fleet may wait for this lock at its first start, so only its first holder has work to do.
+  const ArchiveSchema schema = read_archive_schema(connection);
+  if (schema == ArchiveSchema::absent) {
     create_tables(connection, kTables, kIndexes);
+    create_tables(connection, kUploadTables, kUploadIndexes);
     connection.execute_statement("INSERT INTO ledger_schema VALUES (?)", encode_row(std::uint64_t{kSchemaVersion}), {});
   }
   // The restore of an earlier release's dump leaves these in place.
-  create_tables(connection, kAddedTables, kAddedIndexes);
+  if (schema != ArchiveSchema::current) create_tables(connection, kAddedTables, kAddedIndexes);
   connection.execute_statement("COMMIT", {}, {});
 }
 
