@@ -57,7 +57,7 @@ class SessionLog : public Observer {
     print_event(now, session_id_, get_enum_name(event.state), event.gateway_id, event.cause);
   }
   void handle_token_expiring(Timestamp /*now*/) override {}
-  void handle_audio(std::uint64_t /*index*/, ByteView /*payload*/, Timestamp /*now*/) override {}
+  void handle_audio(const AudioFrame& /*frame*/, Timestamp /*now*/) override {}
 
  protected:
   SessionId session_id_;

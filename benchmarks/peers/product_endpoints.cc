@@ -46,7 +46,7 @@ class SessionAdapter final : public DesktopObserver, public ClientObserver {
 
   void handle_session_event(const SessionEvent&, Timestamp) override {}
   void handle_token_expiring(Timestamp) override {}
-  void handle_audio(std::uint64_t, ByteView, Timestamp) override {}
+  void handle_audio(const AudioFrame&, Timestamp) override {}
   void handle_rate_target(PayloadRate, Timestamp) override {}
   void handle_frames_lost(const LossNotice&, Timestamp) override {}
   void handle_input(ByteView, Timestamp) override {}
