@@ -55,6 +55,7 @@ has room. The limit on moves now needs two gateways that are 25 ms late together
 | Count the first echo of a client | It has waited for the path's validation, so every distant client looked overloaded. |
 | A tolerance for any lateness | Calm runs changed their timing, which flipped seven replayed seeds. It starts at 50 ms. |
 | Keep the last lateness until the next echo | After a flapping link was cut, the ends held their dials and resumed after 6.4 s. Silence ends the overload. |
+| A client reports its path's lateness too | A longer route deferred keyframes, and four difficult seeds froze for over 2 s. It reports only the hosts' part. |
 | Update an end at rest each 500 ms | It hid pauses of 590 ms. With 250 ms it still wakes 60% less often than with 100. |
 | Measure own lateness by the next heartbeat's time | A frame carries the heartbeat without an update, so ends looked late, and two gray failures were missed. |
 | Keep unneeded connections for 10 s in an overload | The primary was then dialled again in each stall of the fleet. |

@@ -472,17 +472,17 @@ class ConnectionSet {
     const Duration hold_time = sample.gateway_send_time - sample.gateway_receive_time;
     const Duration delay = now - sample.local_send_time - connection.get_clock().get_min_round_trip();
     // The kernels tell when a client's datagrams arrived. A gateway holds a desktop's echo on purpose.
-    Duration lateness = Connection::kRole == Role::client
-                            ? std::max(hold_time + (now - sample.local_receive_time), delay - kMaxAccessQueueDelay)
-                            : std::max(delay - hold_time, connection.get_peer_lateness());
+    constexpr bool kIsClient = Connection::kRole == Role::client;
+    Duration lateness = kIsClient ? hold_time + (now - sample.local_receive_time)
+                                  : std::max(delay - hold_time, connection.get_peer_lateness());
     // A stalled fleet resumes unevenly.
     for (Connection& other : *this) {
       const Duration common_silence = std::min(silence, other.get_echoes().get_silence());
       if (common_silence < kMinCommonSilence) continue;
-      other.get_echoes().record_lateness(common_silence, now);
+      other.get_echoes().record_lateness(common_silence, {}, now);
       lateness = std::max(lateness, common_silence);
     }
-    connection.get_echoes().record_lateness(lateness, now);
+    connection.get_echoes().record_lateness(lateness, kIsClient ? delay - kMaxAccessQueueDelay : Duration{}, now);
     update_common_lateness(now);
     for (Connection& other : *this) other.get_echoes().set_tolerance(overload_.get_tolerance());
   }

@@ -63,11 +63,12 @@ void EchoMonitor::record_stall(Timestamp start_time, Timestamp now) {
   stalls_.back().end_time = now;
 }
 
-void EchoMonitor::record_lateness(Duration lateness, Timestamp now) {
+void EchoMonitor::record_lateness(Duration lateness, Duration path_lateness, Timestamp now) {
   const double half_life_count =
       to_seconds(now - std::exchange(lateness_time_, now).value_or(now)) / to_seconds(kLatenessHalfLife);
   last_samples_ = {lateness, last_samples_[0]};
-  lateness_ = std::max(lateness, from_seconds(to_seconds(lateness_) * std::exp2(-std::max(half_life_count, 0.0))));
+  const Duration decayed = from_seconds(to_seconds(lateness_) * std::exp2(-std::max(half_life_count, 0.0)));
+  lateness_ = std::max({lateness, path_lateness, decayed});
 }
 
 void EchoMonitor::record_round_trip(Duration round_trip) {

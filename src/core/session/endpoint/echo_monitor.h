@@ -29,8 +29,9 @@ class EchoMonitor {
   /// Records an answer from another gateway, which shows that the endpoint's own link and process work.
   void record_other_echo(Timestamp now);
   void advance_time(Timestamp now);
-  /// Records that the gateway and this end together took `lateness` too long for an echo.
-  void record_lateness(Duration lateness, Timestamp now);
+  /// Records that the gateway and this end together took `lateness` too long for an echo, and that a client's path
+  /// was `path_lateness` slower than any queue explains. That may be a new route, so it is not lasting lateness.
+  void record_lateness(Duration lateness, Duration path_lateness, Timestamp now);
   [[nodiscard]] bool has_lateness_sample() const { return lateness_time_.has_value(); }
   /// Returns the peak of the recent samples. It decays only with new ones.
   [[nodiscard]] Duration get_lateness() const { return lateness_; }
