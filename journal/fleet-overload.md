@@ -46,6 +46,23 @@ different clusters. But an independent review broke promise 5 with both rules in
 gateway kept its sessions beside five idle ones. The gate's seeds draw no such case. The cap is gone, because the promise has sessions leave whenever a healthy gateway
 has room. The limit on moves now needs two gateways that are 25 ms late together.
 
+## 30,000 sessions on one machine
+
+`fleet_faults.py` with its defaults on a dedicated 32-core EPYC VM, alternately. "After" is cffb51ad, which also has datagram ingest, link-time
+optimization and the rules for CPU shortage. The host took a tenth of the time in the first pair.
+
+| Figure | Before, 413a192c | After |
+| --- | --- | --- |
+| Logins that took over 2 s | 17,525; 8,219; 9,729 | 19,903; 3,498; 6,841 |
+| The 99th percentile, s | Never, in all | Never; 12.3; 10.6 |
+| Dials for each session | 19.9; 17.6; 18.0 | 8.0; 7.0; 6.6 |
+| Cores over the 75 s, in the two quiet pairs: gateways; ends; idle | 16; 8; 6 | 14; 10; 7 |
+| After 8 silent deaths, of about 5,960 sessions: moved; over 2 s | Not reached | Not reached; 3,201 and 5,544; 3,393 and 5,725 |
+
+The machine is the limit: it saturates before the last login, and the ends' threads then run 3 to 6 s late. The fleet no longer collapses for good after the logins, but
+the silent deaths kept every core busy, and it still made 300 dials a second after 40 s of waiting for rest. A session's ends then sent about 13 packets
+a second, over half of them TCP, where 8 to 9 were typical at rest on the Xeon. That, and the 3 ms of CPU time that a connection took there, stand in the way.
+
 ## Wrong guesses
 
 | Attempt | Result |

@@ -56,6 +56,9 @@ It changes when standbys connect, and the simulator now answers a SYN during a p
 
 The first row grew, mostly by bursts of 5.0 to 5.7 ms and shares just outside 10%. The second does not confirm a change.
 
+With datagram ingest, whole frames, the rules for hard links and the back-off in an overload, the first row is 25, and the third, with
+`no_starvation`, 147 against 149 before them. Six ordinary seeds are new and four are gone, and about 36 difficult ones changed each way.
+
 ## Seed 2000000000019
 
 With whole-frame scheduling it broke `picture_age`, with 2.18 s against the usual 1.72. The route's delay rises by 235 ms, and the client
