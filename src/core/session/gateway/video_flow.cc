@@ -430,6 +430,7 @@ std::optional<ServicePlan> VideoFlow::find_plan(Timestamp now) const {
 std::optional<bool> VideoFlow::decide_planned_request(Timestamp now) const {
   if (!find_plan(now)) return std::nullopt;
   const ServiceForecast forecast = get_forecast(now);
+  if (!forecast.plan) return std::nullopt;  // Another worker has just changed the shares.
   return (needs_grant() || !queue_.find_useful_backlog(forecast).is_complete) &&
          keyframe_timing_.is_request_due(queue_, encoder_.get_admission(), forecast, get_send_budget());
 }
