@@ -46,6 +46,20 @@ different clusters. But an independent review broke promise 5 with both rules in
 gateway kept its sessions beside five idle ones. The gate's seeds draw no such case. The cap is gone, because the promise has sessions leave whenever a healthy gateway
 has room. The limit on moves now needs two gateways that are 25 ms late together.
 
+## 6,000 sessions on 40 gateways
+
+A dedicated 32-core EPYC VM ran both commits alternately, with `--session-count 6000 --login-duration-s 15 --cases login silent pause restart`. The
+commits differ in more than the back-off. The earlier script does not wait for rest, so its restart began in the collapse that the pause had left.
+The host took 148 s from the first run before, and under 3 s from each other.
+
+| Figure | Before, 413a192c | After, 26b73797 |
+| --- | --- | --- |
+| Silent deaths: last resume, s | Over 10; 1.71; 1.38 | 1.86; 1.74; 1.77 |
+| Pause: sessions that moved | 783; 425; 462 | 1; 2; 0 |
+| Gateways' cores from 5 s afterwards | 19.2; 19.1; 19.2 | 6.0; 6.1; 5.6 |
+| Restart: last picture, s | 24.5; 28.9; 27.4 | 6.5; 7.3; 7.3 |
+| Its dials for each session | 19.0; 24.6; 23.9 | 8.6; 8.8; 9.0 |
+
 ## 30,000 sessions on one machine
 
 `fleet_faults.py` with its defaults on a dedicated 32-core EPYC VM, alternately. "After" is cffb51ad, which also has datagram ingest, link-time
