@@ -31,7 +31,7 @@ bool KeyframeTiming::is_request_due(const FrameQueue& queue, const KeyframeAdmis
   if (admission.predict_keyframe_time(forecast.now) < forecast.now + answer_delay + kAnswerTimeError) return false;
   // The flow is owed its share, so it must not run out of frames.
   if (queue.drains_before_answer(forecast)) return true;
-  const ServicePlan& plan = *forecast.plan;
+  const ServicePlan& plan = forecast.plan.value();
   const WireBytes answer_size =
       admission.obeys_budgets() ? std::min(size_, plan.rate * KeyframeAdmission::kPlannedBudgetDuration) : size_;
   return queue.find_useful_backlog(forecast).size + answer_size <=

@@ -386,6 +386,10 @@ WireBytes VideoFlow::get_started_size() const {
 }
 
 ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
+  return get_forecast(keyframe_timing_.has_recent_keyframe(now) ? find_plan(now) : std::nullopt, now);
+}
+
+ServiceForecast VideoFlow::get_forecast(const std::optional<ServicePlan>& plan, Timestamp now) const {
   const WireRate path_rate = get_rate_limit();
   const WireRate rate = std::min(get_frame_service_rate(), path_rate);
   return {.now = now,
@@ -395,7 +399,7 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
           .is_overloaded = encoder_.get_unsolicited_rate() > rate,
           .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now),
           .answer_time = now + encoder_.get_admission().get_answer_delay_bound(),
-          .plan = keyframe_timing_.has_recent_keyframe(now) ? find_plan(now) : std::nullopt};
+          .plan = plan};
 }
 
 ServiceForecast VideoFlow::get_delta_forecast(Timestamp now) const {
@@ -428,9 +432,9 @@ std::optional<ServicePlan> VideoFlow::find_plan(Timestamp now) const {
 }
 
 std::optional<bool> VideoFlow::decide_planned_request(Timestamp now) const {
-  if (!find_plan(now)) return std::nullopt;
-  const ServiceForecast forecast = get_forecast(now);
-  if (!forecast.plan) return std::nullopt;  // Another worker has just changed the shares.
+  const std::optional<ServicePlan> plan = find_plan(now);
+  if (!plan) return std::nullopt;
+  const ServiceForecast forecast = get_forecast(plan, now);
   return (needs_grant() || !queue_.find_useful_backlog(forecast).is_complete) &&
          keyframe_timing_.is_request_due(queue_, encoder_.get_admission(), forecast, get_send_budget());
 }

@@ -93,6 +93,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void discard_requested_frame(LossReason reason, Timestamp now);
   void report_losses(Timestamp now);
   [[nodiscard]] ServiceForecast get_forecast(Timestamp now) const;
+  /// Other workers change the shares at any time, so a caller that has tested a plan must use that one.
+  [[nodiscard]] ServiceForecast get_forecast(const std::optional<ServicePlan>& plan, Timestamp now) const;
   /// The same for a delta frame, which may count on the service that the flow has lately had.
   [[nodiscard]] ServiceForecast get_delta_forecast(Timestamp now) const;
   /// Returns the rate that the flow can expect until a frame's deadline.

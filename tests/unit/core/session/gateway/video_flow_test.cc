@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "core/session/gateway/test_gateway.h"
 
 namespace vuora {
@@ -100,6 +102,28 @@ TEST_F(VideoFlowTest, CursorAndAudioStayWithinTokenLimitAndLeaveAPicture) {
     EXPECT_LT(run_for(1s)[0], 0.53);
     EXPECT_GT(latencies.size(), 10);
   }
+}
+
+// Another worker's backlog comes and goes, so any two reads of the shares can differ.
+TEST_F(VideoFlowTest, KeyframeStormRunsWhileAnotherThreadChangesTheShares) {
+  for (int count = 0; count < 4; ++count) add_session({.frame_size = 1'000, .obeys_target = false});
+  run_for(1s);
+  FairShares& shares = gateway_.get_core().get_uplink().get_shares();
+  const std::jthread other_worker([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      for (const int weight : {4, -4}) shares.add_backlogged_weight(weight);
+    }
+  });
+  for (int index = 0; index < 20; ++index) {
+    for (TestSession* session : sessions_) {
+      session->client_peer.frame_latencies.clear();
+      session->desktop_peer.has_keyframe_grant = true;
+      session->submit_frame(100'000, gateway_.get_time());
+    }
+    run_for(100ms);
+  }
+  run_for(1s);
+  for (const TestSession* session : sessions_) EXPECT_FALSE(session->client_peer.frame_latencies.empty());
 }
 
 TEST_F(VideoFlowTest, SessionPaysForItsOwnMessages) {
