@@ -129,7 +129,7 @@ def test_history_adds_up_to_the_ledger_table_and_the_frame_outcomes(lossy_run, a
     assert sum(row["shown_frames"] for row in minutes) == outcome_counts["shown"] > 0
     assert sum(row["lost_frames"] for row in minutes) == outcome_counts["lost"]
     assert sum(row["moves_session_start"] for row in minutes) == 4
-    assert list(minutes[0])[-8:-6] == ["bottleneck_seconds_desktop_link", "moves_count"]
+    assert list(minutes[0])[-9:-7] == ["bottleneck_seconds_desktop_link", "moves_count"]
 
 
 def test_filters_and_formats(archive):

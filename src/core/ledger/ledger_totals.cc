@@ -166,6 +166,8 @@ LedgerTotals derive_totals(const LedgerEntry& entry) {
   const bool has_ended_epoch =
       totals.open_record_count == 0 && std::max(gateway.record.identity.epoch, client.identity.epoch) != 0;
   totals.incomplete_frame_record_count = has_ended_epoch && !client.is_closed ? 1 : 0;
+  totals.incomplete_audio_record_count =
+      has_ended_epoch && (!client.is_closed || client.may_lack_upstream_audio.value) ? 1 : 0;
   return totals;
 }
 
@@ -176,6 +178,7 @@ LedgerTotals compute_settled_totals(const LedgerTotals& earlier, const LedgerTot
   settled.open_record_count = 0;
   settled.incomplete_record_count = 0;
   settled.incomplete_frame_record_count = 0;
+  settled.incomplete_audio_record_count = 0;
   return settled;
 }
 

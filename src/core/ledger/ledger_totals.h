@@ -42,6 +42,8 @@ struct LedgerTotals {
   std::int64_t incomplete_record_count = 0;  // Ended records that may lack their tail.
   /// Ended epochs whose client did not hand over its final counts of frames and seconds.
   std::int64_t incomplete_frame_record_count = 0;
+  /// Those, and the ended epochs whose desktop did not report its final audio counts.
+  std::int64_t incomplete_audio_record_count = 0;
 
   bool operator==(const LedgerTotals&) const = default;
   /// Saturates, because clients supply some of the counters.

@@ -72,7 +72,7 @@ template <int Version, typename Value>
 struct AddedField {
   static constexpr int kFirstVersion = Version;
 
-  Value value;
+  Value value{};
 
   bool operator==(const AddedField&) const = default;
 };
@@ -132,6 +132,8 @@ struct ClientRecord {
   std::uint32_t smooth_seconds = 0;
   AddedField<4, AudioCounters> downstream_audio;
   AddedField<4, AudioCounters> upstream_audio;
+  /// The connection or its desktop has ended before that desktop reported the last audio frames.
+  AddedField<4, bool> may_lack_upstream_audio;
 
   bool operator==(const ClientRecord&) const = default;
 };

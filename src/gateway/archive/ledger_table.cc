@@ -48,6 +48,7 @@ class RowBuilder {
     add_counter("moves", "count", totals.move_counts[MoveCause::count]);
     add_audio_cells("downstream_audio", totals.downstream_audio);
     add_audio_cells("upstream_audio", totals.upstream_audio);
+    add_cell({"audio_record"}, describe_records(totals, totals.incomplete_audio_record_count));
     return cells_;
   }
 

@@ -12,6 +12,8 @@ constexpr Duration kAudioLossMemory = 2s;
 constexpr Duration kLossyAudioReportInterval = 200ms;
 // A longer gap is an outage, which no redundancy repairs.
 constexpr Duration kMaxAudioBurstDuration = 250ms;
+// Beyond every frame that a session can send.
+constexpr std::uint64_t kFinalAudioIndex = std::uint64_t{1} << 48;
 // As in RFC 3550.
 constexpr int kJitterSmoothingDivisor = 16;
 
@@ -20,13 +22,15 @@ constexpr int kJitterSmoothingDivisor = 16;
 std::size_t AudioReceiver::accept_packet(const AudioPacket& packet, Duration queue_delay, Timestamp now) {
   record_packet(packet, queue_delay, now);
   const std::uint64_t end_index = packet.first_index + packet.frames.size();
+  if (packet.frames.empty()) report_time_ = now;
   // The copies in the first packet are of frames from before this receiver listened.
-  const std::uint64_t next_index = next_index_.value_or(end_index - 1);
-  if (packet.frames.empty() || end_index <= next_index) return packet.frames.size();
+  if (!next_index_) next_index_ = end_index - (packet.frames.empty() ? 0 : 1);
+  const std::uint64_t next_index = *next_index_;
+  if (end_index <= next_index) return packet.frames.size();
   const std::uint64_t first_index = std::max(next_index, packet.first_index);
   report_.frames.lost_count += first_index - next_index;
   report_.frames.received_count += end_index - first_index;
-  report_.frames.repaired_count += end_index - first_index - (packet.is_repair ? 0 : 1);
+  report_.frames.repaired_count += end_index - first_index - (packet.is_repair || packet.frames.empty() ? 0 : 1);
   next_index_ = end_index;
   return first_index - packet.first_index;
 }
@@ -59,11 +63,17 @@ void AudioReceiver::reset_sender() {
   previous_senders_counters_ = counters;
 }
 
+bool AudioReceiver::stop_reception() {
+  const std::optional<std::uint64_t> next_index = std::exchange(next_index_, kFinalAudioIndex);
+  return next_index && next_index != kFinalAudioIndex;
+}
+
 AudioReport AudioReceiver::create_report(Timestamp now) {
   report_time_ = kNever;
   last_report_time_ = now;
   report_.queue_delay = ShortDuration::from_duration(std::exchange(min_queue_delay_, Duration::max()));
   AudioReport report = report_;
+  report.next_index = next_index_;
   report.frames = {};
   report.frames.add_difference(report_.frames, previous_senders_counters_);
   return report;

@@ -11,6 +11,8 @@ class AudioReceiver {
   [[nodiscard]] std::size_t accept_packet(const AudioPacket& packet, Duration queue_delay, Timestamp now);
   /// Another instance has replaced the sender. get_counters continues, and the reports' counts restart from 0.
   void reset_sender();
+  /// Accepts no more frames, which makes the next report final. Returns whether the sender needs that report.
+  [[nodiscard]] bool stop_reception();
 
   [[nodiscard]] Timestamp get_next_timeout() const { return report_time_; }
   /// Call at get_next_timeout. The report's limits are unset.

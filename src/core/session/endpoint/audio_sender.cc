@@ -19,6 +19,7 @@ constexpr Duration kAudioTimerSlack = 3ms;
 constexpr Duration kAudioCopyReserve = 50ms;
 // Two reports are then missing. During an outage, copies would only pile up in front of the session's recovery.
 constexpr Duration kAudioReportTimeout = 700ms;
+constexpr Duration kAudioEndPacketInterval = 100ms;
 constexpr WireRate kMinAudioLimitRate = WireRate::from_mbps(0.01);
 
 }  // namespace
@@ -33,7 +34,7 @@ AudioPacket AudioSender::create_packet(ByteView payload, Timestamp capture_time,
   frames_.erase(frames_.begin(), last_excess.base());
   for (SentFrame& frame : frames_) frame.is_repeated = true;
   frames_.push_back({ByteVector(payload.begin(), payload.end()), capture_time, now + kRepairWindow});
-  ++next_index_;
+  sent_end_index_ = ++next_index_;
   AudioPacket packet = finish_packet(frames_, false, now);
   schedule_repair(now);
   return packet;
@@ -46,6 +47,10 @@ void AudioSender::skip_frame() {
 }
 
 std::optional<AudioPacket> AudioSender::poll_repair_packet(Timestamp now) {
+  if (now >= end_packet_time_) {
+    end_packet_time_ = now + kAudioEndPacketInterval;
+    return finish_packet({}, false, now);
+  }
   if (now < repair_time_) return std::nullopt;
   remove_expired_frames(now);
   std::optional<AudioPacket> packet;
@@ -57,6 +62,12 @@ std::optional<AudioPacket> AudioSender::poll_repair_packet(Timestamp now) {
   if (is_last) frames_.front().repair_deadline = Timestamp::min();  // The packet still points into it.
   schedule_repair(now);
   return packet;
+}
+
+void AudioSender::end_stream(Timestamp now) {
+  if (!has_unreported_frames() || end_packet_time_ != kNever) return;
+  // The receiver drops the copies that follow the end.
+  end_packet_time_ = repair_time_ == kNever ? now : now + kRepairWindow + kAudioTimerSlack;
 }
 
 void AudioSender::schedule_repair(Timestamp now) {
@@ -86,7 +97,7 @@ bool AudioSender::may_repeat_frames(Timestamp now, Duration reserve) {
 AudioPacket AudioSender::finish_packet(std::span<SentFrame> frames, bool is_repair, Timestamp now) {
   AudioPacket packet{.sequence = next_sequence_++,
                      .send_time = now,
-                     .first_index = next_index_ - frames_.size(),
+                     .first_index = next_index_ - (frames.empty() ? 0 : frames_.size()),
                      .is_repair = is_repair};
   std::size_t size = kAudioPacketOverhead;
   for (const SentFrame& frame : frames) {
@@ -100,6 +111,8 @@ AudioPacket AudioSender::finish_packet(std::span<SentFrame> frames, bool is_repa
 }
 
 void AudioSender::handle_report(const AudioReport& report, Timestamp now) {
+  reported_end_index_ = std::max(reported_end_index_, report.next_index.value_or(0));
+  if (!has_unreported_frames()) end_packet_time_ = kNever;
   if (!policy_.handle_report(report, now)) return;
   report_deadline_ = kNever;
   counters_.add_difference(report.frames, std::exchange(reported_, report.frames));
@@ -108,6 +121,8 @@ void AudioSender::handle_report(const AudioReport& report, Timestamp now) {
 void AudioSender::reset_receiver() {
   policy_ = {};
   reported_ = {};
+  sent_end_index_ = reported_end_index_ = 0;
+  end_packet_time_ = kNever;
   report_deadline_ = kNever;
   frames_.clear();
   repair_time_ = kNever;

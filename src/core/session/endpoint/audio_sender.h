@@ -18,8 +18,11 @@ class AudioSender {
   [[nodiscard]] AudioPacket create_packet(ByteView payload, Timestamp capture_time, Timestamp now);
   /// Uses up an index for a frame that has no path.
   void skip_frame();
-  [[nodiscard]] Timestamp get_next_timeout() const { return repair_time_; }
+  [[nodiscard]] Timestamp get_next_timeout() const { return std::min(repair_time_, end_packet_time_); }
   [[nodiscard]] std::optional<AudioPacket> poll_repair_packet(Timestamp now);
+  /// No frame follows. poll_repair_packet then repeats an empty packet until the receiver has reported every frame.
+  void end_stream(Timestamp now);
+  [[nodiscard]] bool has_unreported_frames() const { return reported_end_index_ < sent_end_index_; }
 
   void handle_report(const AudioReport& report, Timestamp now);
   /// Another instance has replaced the receiver. The counters continue.
@@ -46,6 +49,9 @@ class AudioSender {
   TokenBucket rate_limit_{AudioRepairPolicy::kMaxAudioRate, 200ms, Timestamp::min() + 1s};
   std::vector<SentFrame> frames_;  // Those before `next_index_`.
   std::uint64_t next_index_ = 0;
+  std::uint64_t sent_end_index_ = 0;  // This and the next are of the current receiver.
+  std::uint64_t reported_end_index_ = 0;
+  Timestamp end_packet_time_ = kNever;
   std::uint64_t next_sequence_ = 0;
   Timestamp repair_time_ = kNever;
   Timestamp report_deadline_ = kNever;

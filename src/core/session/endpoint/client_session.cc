@@ -153,6 +153,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       desktop_start_ = connection.get_desktop_id() == sender_id ? connection.get_desktop_start() : std::nullopt;
     }
     if (is_new_desktop && had_desktop) {
+      primary_->update_counters().may_lack_upstream_audio.value |= get_audio_sender().has_unreported_frames();
       reset_peer_state(now);
       cursor_index_.reset();
       camera_.require_keyframe();
@@ -532,6 +533,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     early_sender_ids_.erase(connection.get_parameters().id);
     if (connection.get_connection_id() == 0 && &connection != primary_) return;
     if (is_closing() && (&connection == primary_ || primary_ == nullptr)) settle_frames(now);
+    if (&connection == primary_)
+      connection.update_counters().may_lack_upstream_audio.value |= get_audio_sender().has_unreported_frames();
     hand_over_records(connection, now);
     connection.send_stream_record();
     replacer_.retire_connection(connection, &connection == primary_ && !is_closing(), now);
@@ -545,6 +548,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   void update_connections(Timestamp now) override {
+    if (is_close_requested()) get_audio_sender().end_stream(now);
     replacer_.redial_streams(now);
     search_.choose_gateways(has_working_primary(), now);
     if (now >= reopen_deadline_ && connections_.find_connection(&ClientSideConnection::reaches_peer) == nullptr) {
@@ -610,7 +614,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   [[nodiscard]] bool has_undelivered_data() const override {
-    return input_.has_unacknowledged_events() || get_channels()->has_unacknowledged_bytes();
+    return input_.has_unacknowledged_events() || get_channels()->has_unacknowledged_bytes() ||
+           (has_working_primary() && get_audio_sender().has_unreported_frames());
   }
 
   void report_undelivered_data(Timestamp now) override {

@@ -455,6 +455,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   /// client continues until it has confirmed the end, or until kClientSearchTimeout.
   bool settle_session(CloseReason reason, Timestamp now) override {
     flush_channel_acknowledgment(now);
+    flush_audio_report(now);
     frames_.flush_frames(now);
     frames_.end_epoch(LossReason::session_closed);
     if (reason == CloseReason::session_closed) {

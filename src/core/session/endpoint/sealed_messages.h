@@ -36,8 +36,8 @@ struct AudioPacket {
   std::uint64_t sequence = 0;
   Timestamp send_time;  // On the client's clock, or from a desktop as FrameDescriptor::capture_time.
   std::uint64_t first_index = 0;
-  bool is_repair = false;  // The last frame is a copy, as all others are.
-  std::vector<Frame> frames;
+  bool is_repair = false;     // The last frame is a copy, as all others are.
+  std::vector<Frame> frames;  // None if the sender has ended before `first_index`, and awaits a report.
 };
 
 /// The counts wrap, and omit outages.
@@ -58,8 +58,9 @@ struct AudioLimits {
 struct AudioReport {
   AudioPacketCounts packets;
   AudioCounters frames;
-  ShortDuration queue_delay;          // The lowest since the previous report.
-  std::optional<AudioLimits> limits;  // From a desktop.
+  ShortDuration queue_delay;                // The lowest since the previous report.
+  std::optional<AudioLimits> limits;        // From a desktop.
+  std::optional<std::uint64_t> next_index;  // No earlier frame will change `frames`.
 };
 
 /// Sent at the start of each epoch. It tells the client which desktop instance it is connected to.

@@ -23,6 +23,7 @@ class SessionBase : public SessionConnections<Interface, Connection> {
  public:
   void send_audio(ByteView payload, Timestamp capture_time, Timestamp now) final {
     check_message_size(payload);
+    if (Connection::kRole == Role::client && this->is_close_requested()) return;  // The ledger's counts are final.
     if (!can_seal()) {
       audio_sender_.skip_frame();
       return;
@@ -63,6 +64,8 @@ class SessionBase : public SessionConnections<Interface, Connection> {
     statistics.sent_audio = audio_sender_.get_counters();
     return statistics;
   }
+  [[nodiscard]] AudioSender& get_audio_sender() { return audio_sender_; }
+  [[nodiscard]] const AudioSender& get_audio_sender() const { return audio_sender_; }
   [[nodiscard]] PeerCipher& get_cipher() { return cipher_; }
   [[nodiscard]] bool can_seal() const { return this->primary_ != nullptr && cipher_.get_selected_id().has_value(); }
   [[nodiscard]] bool has_secret_mismatch(std::uint64_t instance_id) const { return mismatched_id_ == instance_id; }
@@ -157,6 +160,12 @@ class SessionBase : public SessionConnections<Interface, Connection> {
     ChannelReceiver& receiver = channels_->get_receiver();
     if (receiver.get_next_timeout() == kNever) return;
     send_sealed_message(PeerChannel::reliable, receiver.poll_acknowledgment(receiver.get_next_timeout()).value(), now);
+  }
+
+  /// Ends the received audio, and sends its final counts on the stream, where the Close cannot overtake them.
+  void flush_audio_report(Timestamp now) {
+    if (audio_receiver_.stop_reception())
+      send_sealed_message(PeerChannel::reliable, audio_receiver_.create_report(now), now);
   }
 
   /// Tells the application of each channel whose bytes were not all acknowledged.

@@ -91,7 +91,10 @@ TEST(ConnectionHistoryTest, LateAcknowledgmentCorrectsThePreviousMinute) {
   EXPECT_EQ(minutes[0].totals.delivered, make_traffic(90));
   EXPECT_EQ(minutes[0].totals.dropped[DropCause::network_loss], make_traffic(2));
   EXPECT_EQ(minutes[0].totals.move_counts[MoveCause::session_start], 1);
-  LedgerTotals expected{.sent = make_traffic(108), .delivered = make_traffic(108), .incomplete_frame_record_count = 1};
+  LedgerTotals expected{.sent = make_traffic(108),
+                        .delivered = make_traffic(108),
+                        .incomplete_frame_record_count = 1,
+                        .incomplete_audio_record_count = 1};
   expected.sent_by_kind[TrafficKind::unclassified] = make_traffic(100);
   EXPECT_EQ(minutes[1].totals, expected);
 }
