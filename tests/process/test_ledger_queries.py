@@ -4,6 +4,8 @@ import shutil
 import signal
 import time
 
+import pytest
+
 from lab import query_ledger, run_etcdctl, run_vuora, wait_until
 from test_clock_steps import SteppedGateway
 
@@ -176,6 +178,26 @@ def test_range_fails_if_its_boundary_is_within_the_minutes_of_a_lost_host(postgr
         result = run_vuora("ledger", "--config", gateway.config_file, option, boundary, check=False)
         assert (result.returncode, result.stdout) == (3, "")
         assert "traffic of gateway 0 from" in result.stderr and "minutes were lost" in result.stderr
+
+
+@pytest.mark.parametrize("damage", [lambda data: data[: len(data) // 2], lambda data: bytes(len(data))])
+def test_log_that_is_damaged_before_its_upload_fails_queries(postgres, fleet, open_session, damage):
+    (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
+    gateway.run_command("ledger")
+    postgres.apply_action("stop")
+    stream_session([gateway], open_session)
+    gateway.stop_process()
+    segment = next(gateway.data_directory.glob("ledger/history-*"))
+    segment.write_bytes(damage(segment.read_bytes()))
+    postgres.apply_action("start")
+    for _ in range(2):
+        gateway.start_process()
+        result = run_vuora("ledger", "--config", gateway.config_file, check=False)
+        assert (result.returncode, result.stdout) == (3, "") and segment.name in result.stderr
+        gateway.stop_process()
+    assert segment.name in run_vuora("archive", "discard", "--config", gateway.config_file, "--damaged-logs", 0).stdout
+    gateway.start_process()
+    gateway.run_command("ledger")
 
 
 def test_unsaved_entries_keep_their_minute(postgres, fleet, open_session):

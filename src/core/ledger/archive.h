@@ -29,6 +29,13 @@ using Watermarks = std::map<SegmentId, Watermark>;
 /// The least size of each of some watermarks.
 using WatermarkSizes = std::map<SegmentId, std::size_t>;
 
+/// A log segment was damaged before its upload. The entries that it lost belong to `minutes`.
+struct LogLoss {
+  GatewayId uploader_id = 0;
+  SegmentId segment_id;
+  MinuteRange minutes;
+};
+
 inline constexpr const char* kLostWatermarkMessage = "archive: it was restored or wiped during an upload";
 
 /// One connection to the fleet's archive. Each method may block, and throws ArchiveError on failure.
@@ -47,6 +54,10 @@ class Archive {
                                      const Watermarks& watermarks, const WatermarkSizes& required_sizes) = 0;
   /// Returns at least the entries within `minutes` that `uploader_id` wrote, merged with other gateways' copies.
   [[nodiscard]] virtual std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) = 0;
+  /// Makes the queries of `loss.minutes` fail, until an operator discards the loss.
+  virtual void write_loss(const LogLoss& loss) = 0;
+  /// Returns whether the segment has a loss that is not discarded.
+  [[nodiscard]] virtual bool has_pending_loss(GatewayId uploader_id, SegmentId segment_id) = 0;
 };
 
 /// Returns a connection for one batch. Throws ArchiveError on failure.

@@ -18,10 +18,16 @@ void append_to_segment(LogStorage& storage, SegmentFile& segment, ByteView bytes
   segment.size += bytes.size();
 }
 
+HistoryLog::HistoryLog(LogStorage& storage, std::uint64_t seed, const WatermarkSizes& pending_sizes)
+    : storage_(storage), random_(seed) {
+  for (const auto& [id, size] : pending_sizes) segments_[id] = {.id = id, .size = size};
+}
+
 void HistoryLog::load_segments(const std::vector<SegmentFile>& segments) {
   const std::scoped_lock lock(mutex_);
   for (const SegmentFile& segment : segments) {
-    if (segment.kind == SegmentKind::history) segments_[segment.id] = segment;
+    if (segment.kind == SegmentKind::history && segment.size >= segments_[segment.id].size)
+      segments_[segment.id] = segment;
   }
   is_loaded_ = true;
 }
@@ -33,6 +39,7 @@ void HistoryLog::append_batches(const std::vector<EntryBatch>& batches, WallTime
   if (!segment || segment->size >= kMaxSegmentSize || std::chrono::abs(now - segment->id) >= kMaxSegmentAge) {
     segment = SegmentFile{.id = create_segment_id(now)};
   }
+  const bool is_new = segment->size == 0;
   ByteVector bytes;
   bool needs_upload = false;
   for (const EntryBatch& batch : batches) {
@@ -41,12 +48,13 @@ void HistoryLog::append_batches(const std::vector<EntryBatch>& batches, WallTime
   }
   append_bytes(*segment, bytes);
   active_segment_ = segment;
-  cache_batches(segment->id, batches);
+  cache_batches(segment->id, batches, is_new);
   if (needs_upload) has_upload_request_ = true;
 }
 
-void HistoryLog::cache_batches(SegmentId id, const std::vector<EntryBatch>& batches) {
+void HistoryLog::cache_batches(SegmentId id, const std::vector<EntryBatch>& batches, bool is_new_segment) {
   const std::scoped_lock lock(mutex_);
+  if (is_new_segment) fully_cached_ids_.insert(id);
   for (const EntryBatch& batch : batches) {
     // A later entry of the connection includes its counts.
     if (batch.kind == BatchKind::opened || batch.kind == BatchKind::minute) continue;
@@ -55,6 +63,7 @@ void HistoryLog::cache_batches(SegmentId id, const std::vector<EntryBatch>& batc
   }
   for (; cached_entry_count_ > kMaxCachedEntryCount; cached_batches_.pop_front()) {
     cached_entry_count_ -= cached_batches_.front().entries->size();
+    fully_cached_ids_.erase(cached_batches_.front().segment_id);
   }
 }
 
@@ -65,6 +74,11 @@ std::vector<SharedEntries> HistoryLog::get_cached_batches(SegmentId id) const {
     if (batch.segment_id == id) batches.push_back(batch.entries);
   }
   return batches;
+}
+
+bool HistoryLog::is_fully_cached(SegmentId id) const {
+  const std::scoped_lock lock(mutex_);
+  return fully_cached_ids_.contains(id);
 }
 
 SegmentFile HistoryLog::write_segment(const std::vector<LedgerEntry>& entries, WallTime time) {
@@ -85,6 +99,7 @@ void HistoryLog::remove_segment(SegmentId id) {
   storage_.remove_file(SegmentFile{.id = id}.get_name());
   const std::scoped_lock lock(mutex_);
   segments_.erase(id);
+  fully_cached_ids_.erase(id);
 }
 
 bool HistoryLog::seal_segment(const SegmentFile& segment) {

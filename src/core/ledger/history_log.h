@@ -15,7 +15,8 @@ namespace vuora {
 /// The getters never wait for I/O. Methods that use the disk throw StorageError.
 class HistoryLog {
  public:
-  HistoryLog(LogStorage& storage, std::uint64_t seed) : storage_(storage), random_(seed) {}
+  /// See LedgerConfig::pending_sizes. A segment keeps such a size, whatever remains of its file.
+  HistoryLog(LogStorage& storage, std::uint64_t seed, const WatermarkSizes& pending_sizes = {});
 
   /// Adopts the `history` segments among `segments`. They are never appended to, because one may end in a torn frame.
   void load_segments(const std::vector<SegmentFile>& segments);
@@ -31,6 +32,8 @@ class HistoryLog {
   [[nodiscard]] std::map<SegmentId, SegmentFile> get_segments() const;
   /// Returns the closed records and handovers of segment `id` that are still cached in memory.
   [[nodiscard]] std::vector<SharedEntries> get_cached_batches(SegmentId id) const;
+  /// Returns whether those are all that the segment had.
+  [[nodiscard]] bool is_fully_cached(SegmentId id) const;
   /// Returns a random id within the second before `time`, which makes a collision with a lost segment negligible.
   [[nodiscard]] SegmentId create_segment_id(WallTime time);
   /// The same, for a segment that only the archive will hold.
@@ -48,7 +51,7 @@ class HistoryLog {
     SharedEntries entries;
   };
 
-  void cache_batches(SegmentId id, const std::vector<EntryBatch>& batches);
+  void cache_batches(SegmentId id, const std::vector<EntryBatch>& batches, bool is_new_segment);
   void append_bytes(SegmentFile& segment, ByteView bytes);
 
   LogStorage& storage_;
@@ -61,6 +64,7 @@ class HistoryLog {
   mutable std::mutex mutex_;
   std::map<SegmentId, SegmentFile> segments_;
   std::set<SegmentId> reserved_ids_;
+  std::set<SegmentId> fully_cached_ids_;
   std::deque<CachedBatch> cached_batches_;
   std::size_t cached_entry_count_ = 0;
   EnumArray<SegmentDamage, std::uint64_t> damage_counts_;

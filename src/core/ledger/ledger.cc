@@ -33,7 +33,7 @@ struct Ledger::Components {
       : gateway_id(config.gateway_id),
         connector(connect_archive),
         collector(slot_region, backlog, config, now),
-        history(storage, config.seed),
+        history(storage, config.seed, config.pending_sizes),
         writer(storage, history, backlog),
         bypass(config.gateway_id, backlog, history, connect_archive),
         urgent_uploader(config, collector, connect_archive),
@@ -161,6 +161,8 @@ void Ledger::flush_tasks(LedgerTime now) {
 Minute Ledger::get_current_minute() const { return components_->collector.get_minute(); }
 
 LedgerTotals Ledger::get_totals() const { return components_->collector.get_totals(); }
+
+WatermarkSizes Ledger::get_pending_sizes() const { return components_->replicator.get_pending_sizes(); }
 
 LedgerHealth Ledger::get_health(Timestamp now) const {
   LedgerHealth health;

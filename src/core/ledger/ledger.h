@@ -60,6 +60,8 @@ class Ledger {
   [[nodiscard]] Minute get_current_minute() const;
   /// Returns the current sum over the connections that this instance opened.
   [[nodiscard]] LedgerTotals get_totals() const;
+  /// Returns the durable size of each log segment that the archive is not known to hold.
+  [[nodiscard]] WatermarkSizes get_pending_sizes() const;
   [[nodiscard]] LedgerHealth get_health(Timestamp now) const;
 
  private:

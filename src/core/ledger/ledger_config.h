@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "core/ledger/ledger_entry.h"
+#include "core/ledger/archive.h"
 #include "core/ledger/retention_clock.h"
 
 namespace vuora {
@@ -29,6 +29,8 @@ struct LedgerConfig {
   std::function<void(const std::vector<LedgerEntry>&)> copy_urgent_entries = [](const auto&) {};
   /// Gets the entries that are only in memory, before the slots move on to another minute. It must not block.
   BacklogPreserver preserve_backlog = [](const std::vector<LedgerEntry>&) {};
+  /// What Ledger::get_pending_sizes of a predecessor returned. A segment that is smaller now has lost entries.
+  WatermarkSizes pending_sizes;
 };
 
 /// Simultaneous readings of both clocks.

@@ -34,6 +34,16 @@ bool verify_frame(ByteView frame, SegmentId segment_id) {
          boost::endian::load_little_u64(&frame[kChecksumOffset]) == compute_checksum(frame, segment_id);
 }
 
+/// Returns whether `bytes`, which end before the frame that their header describes, can be the start of one.
+bool is_frame_prefix(ByteView bytes, SegmentId segment_id) {
+  if (!kMagic.starts_with(view_as_text(bytes).substr(0, kMagic.size()))) return false;
+  if (bytes.size() < kHeaderSize) return true;
+  // A whole frame whose size field is damaged verifies with its true size.
+  ByteVector frame(bytes.begin(), bytes.end());
+  boost::endian::store_little_u16(&frame[kSizeOffset], frame.size() - kHeaderSize);
+  return !verify_frame(frame, segment_id);
+}
+
 /// The start of a LedgerEntry's encoding, which is a small part of it.
 struct EntryPrefix {
   WallTime time;
@@ -110,8 +120,9 @@ SegmentDamage scan_segment(const LogStorage& storage, const SegmentFile& segment
       LedgerEntry entry = decode_frame(frame, segment);
       visit_frame(entry, offset + position);
     } else {
+      const ByteView rest = ByteView(bytes).subspan(position);
       position = view_as_text(bytes).find(kMagic, position + 1);
-      const bool is_torn = frame.empty() && position == std::string_view::npos;
+      const bool is_torn = frame.empty() && position == std::string_view::npos && is_frame_prefix(rest, segment.id);
       damage = std::max(damage, is_torn ? SegmentDamage::torn : SegmentDamage::corrupt);
     }
   }

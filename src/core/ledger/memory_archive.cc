@@ -39,4 +39,11 @@ std::vector<LedgerEntry> MemoryArchive::read_uploaded_entries(GatewayId uploader
   return entries;
 }
 
+void MemoryArchive::write_loss(const LogLoss& loss) { losses_.push_back(loss); }
+
+bool MemoryArchive::has_pending_loss(GatewayId uploader_id, SegmentId segment_id) {
+  return std::ranges::any_of(
+      losses_, [&](const LogLoss& loss) { return loss.uploader_id == uploader_id && loss.segment_id == segment_id; });
+}
+
 }  // namespace vuora

@@ -149,9 +149,15 @@ void Replicator::upload_segment(Round& round, const SegmentFile& segment) {
       for (LedgerEntry entry : *batch) add_entry(entry, watermark.size);
     }
   };
+  // The watermark must not pass any damage before its loss is recorded.
+  std::vector<std::pair<LedgerEntry, std::size_t>> frames;
+  MinuteRange intact_minutes = watermark.minutes;
   SegmentDamage damage = SegmentDamage::none;
   try {
-    damage = scan_segment(storage_, segment, watermark.size, add_entry);
+    damage = scan_segment(storage_, segment, watermark.size, [&](LedgerEntry& entry, std::size_t end_offset) {
+      intact_minutes.extend_to(entry.get_minute());
+      frames.emplace_back(std::move(entry), end_offset);
+    });
   } catch (const StorageError&) {
     add_cached_entries();
     // The watermark stays, because the unreadable entries may become readable again.
@@ -163,8 +169,28 @@ void Replicator::upload_segment(Round& round, const SegmentFile& segment) {
     throw;
   }
   record_damage(segment.id, damage);
-  if (damage != SegmentDamage::none) add_cached_entries();
+  if (damage != SegmentDamage::none) {
+    report_loss(round, segment, damage, intact_minutes);
+    add_cached_entries();
+  }
+  for (auto& [entry, end_offset] : frames) add_entry(entry, end_offset);
   commit_entries(segment.size);
+}
+
+void Replicator::report_loss(Round& round, const SegmentFile& segment, SegmentDamage damage,
+                             MinuteRange intact_minutes) {
+  if (history_.is_fully_cached(segment.id)) return;
+  // The entries of an interrupted write were still in the slots or the backlog, and have been written again.
+  if (damage == SegmentDamage::torn && storage_.list_files()[segment.get_name()] >= segment.size) return;
+  // After a restart, a segment begins with entries from the time of the previous one.
+  const auto segments = history_.get_segments();
+  const auto position = segments.lower_bound(segment.id);
+  const SegmentId previous_id = position == segments.begin() ? segment.id : std::prev(position)->first;
+  MinuteRange minutes = intact_minutes;
+  minutes.extend_to(floor_to_minute(previous_id));
+  minutes.extend_to(floor_to_minute(std::clamp(round.time.wall, segment.id, segment.id + kMaxSegmentAge)));
+  // A minute's entry is written in the next minute, and without it the next entry counts its traffic.
+  round.archive->write_loss({config_.gateway_id, segment.id, {minutes.start - 1min, minutes.end + 1min}});
 }
 
 // One segment a minute, newest first. A full gateway's 30 days are verified every 3 days.
@@ -196,7 +222,11 @@ void Replicator::verify_next_segment(Round& round) {
 void Replicator::rewrite_damaged_segments(Round& round) {
   for (const SegmentId id : std::set(damaged_ids_)) {
     const SegmentFile segment = history_.get_segments().at(id);
-    if (!history_.seal_segment(segment)) continue;
+    // The damaged file is the evidence of its loss for a wiped archive, and for a query of the data directory.
+    if (!history_.seal_segment(segment) || get_watermark(id).size < segment.size ||
+        round.archive->has_pending_loss(config_.gateway_id, id)) {
+      continue;
+    }
     process_segment(round, [&] {
       std::vector<LedgerEntry> entries;
       if (!rewritten_ids_.contains(id)) {
@@ -271,6 +301,14 @@ Watermark Replicator::get_watermark(SegmentId id) const {
   const std::scoped_lock lock(watermark_mutex_);
   const auto position = watermarks_.find(id);
   return position != watermarks_.end() ? position->second : Watermark{};
+}
+
+WatermarkSizes Replicator::get_pending_sizes() const {
+  WatermarkSizes sizes;
+  for (const auto& [id, segment] : history_.get_segments()) {
+    if (segment.size > get_watermark(id).size) sizes[id] = segment.size;
+  }
+  return sizes;
 }
 
 std::size_t Replicator::compute_backlog_bytes() const {

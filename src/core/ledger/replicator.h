@@ -23,7 +23,8 @@ class Replicator {
   void flush_uploads(LedgerTime now);
   /// The same, but throws ArchiveError or StorageError unless the archive then has what the log had at the call.
   void upload_log(LedgerTime now);
-  /// Thread-safe.
+  /// Both are thread-safe.
+  [[nodiscard]] WatermarkSizes get_pending_sizes() const;
   void collect_health(LedgerHealth& health, Timestamp now) const;
 
  private:
@@ -43,6 +44,8 @@ class Replicator {
 
   void upload_segments(Round& round);
   void upload_segment(Round& round, const SegmentFile& segment);
+  /// Records in the archive that `damage`, in a part of `segment` that it lacks, has cost entries, if it has.
+  void report_loss(Round& round, const SegmentFile& segment, SegmentDamage damage, MinuteRange intact_minutes);
   void verify_next_segment(Round& round);
   void rewrite_damaged_segments(Round& round);
   void expire_segments(Round& round);

@@ -93,11 +93,13 @@ LedgerGroups run_fleet_query(LedgerQuery query, const LedgerFleet& fleet) {
   // A gateway names its previous archives before its upload.
   check_previous_archives(query.sources.archive, query.sources.get_sql_options(), {&fleet.data_directory, 1});
   std::set<std::string> gaps;
+  for (const auto& [id, result] : results.by_gateway) query.current_gateway_ids.insert(id);
   for (const auto& [id, gap] : find_gaps(query, results)) {
     if (id == fleet.local_id && has_ledger_directory(fleet.data_directory)) {
       query.sources.data_directories = {fleet.data_directory};
     } else {
       gaps.insert(gap);
+      query.current_gateway_ids.erase(id);
     }
   }
   query.sources.report_gaps(gaps);

@@ -7,6 +7,7 @@
 #include "core/base/error.h"
 #include "gateway/archive/file_storage.h"
 #include "gateway/archive/gateway_retirement.h"
+#include "gateway/archive/log_losses.h"
 
 namespace vuora {
 namespace {
@@ -49,6 +50,8 @@ std::size_t copy_rows(SqlArchive& source, SqlArchive& target) {
   target.copy_uploads(source);
   for (const auto& [gateway_id, run_number] : read_retirements(source.get_connection()))
     write_retirement(target.get_connection(), gateway_id, run_number);
+  for (const StoredLogLoss& stored : read_log_losses(source.get_connection()))
+    store_log_loss(target.get_connection(), stored);
   if (damaged_row_count == 0) return entry_count;
   throw ArchiveError(fmt::format(
       "{} rows of the previous archive are damaged, and all others are copied; copy a backup of it, or discard it",

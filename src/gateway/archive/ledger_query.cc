@@ -6,6 +6,8 @@
 #include <mutex>
 
 #include "core/base/error.h"
+#include "gateway/archive/log_losses.h"
+#include "gateway/archive/upload_progress.h"
 #include "platform/io/process_settings.h"
 #include "platform/text/calendar_time.h"
 
@@ -48,6 +50,31 @@ void merge_groups(LedgerGroups& target, LedgerGroups& source, const LedgerQuery&
       fmt::format("the result has more than {} rows: add a filter, or group by fewer columns", query.max_group_count));
 }
 
+std::set<std::string> describe_log_losses(const LedgerQuery& query) {
+  std::set<std::string> gaps;
+  if (query.sources.archive.empty()) return gaps;
+  const MinuteRange minutes = query.filter.minutes;
+  // No other filter applies, because a log also holds the handovers of other gateways' connections.
+  for (const auto& [loss, is_discarded] :
+       read_log_losses(*open_sql_connection(query.sources.archive, query.sources.get_sql_options()))) {
+    if (is_discarded || loss.minutes.end <= minutes.start || minutes.end <= loss.minutes.start) continue;
+    gaps.insert(fmt::format("{} (`vuora archive discard --damaged-logs {}` does without them)", describe_log_loss(loss),
+                            loss.uploader_id));
+  }
+  return gaps;
+}
+
+std::string describe_missing_minutes(const LedgerQuery& query, GatewayId gateway_id, MinuteRange range) {
+  const LedgerSources& sources = query.sources;
+  const bool is_lost =
+      query.current_gateway_ids.contains(gateway_id) ||
+      (!sources.archive.empty() &&
+       ArchiveCoverage(sources.archive, sources.get_sql_options(), query.now).covers_gateway(gateway_id, range.end));
+  return fmt::format("traffic of gateway {} from {} to {}, whose minutes {}", gateway_id, format_wall_time(range.start),
+                     format_wall_time(range.end),
+                     is_lost ? "were lost (use a range that starts and ends outside them)" : "may still be in its log");
+}
+
 }  // namespace
 
 Minute parse_range_start(const std::string& text, std::string_view name) {
@@ -84,12 +111,8 @@ LedgerGroups run_ledger_query(const LedgerQuery& query) {
   }
   visit_ledger_in_parallel(query.sources, filter, visitors);
   for (LedgerGroups& thread_groups : groups_by_thread) merge_groups(groups, thread_groups, query);
-  std::set<std::string> gaps;
-  for (const auto& [gateway_id, range] : lost_minutes) {
-    gaps.insert(fmt::format(
-        "traffic of gateway {} from {} to {}, whose minutes were lost (use a range that starts and ends outside them)",
-        gateway_id, format_wall_time(range.start), format_wall_time(range.end)));
-  }
+  std::set<std::string> gaps = describe_log_losses(query);
+  for (const auto& [gateway_id, range] : lost_minutes) gaps.insert(describe_missing_minutes(query, gateway_id, range));
   query.sources.report_gaps(gaps);
   return groups;
 }

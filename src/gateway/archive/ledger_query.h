@@ -31,6 +31,8 @@ struct LedgerQuery {
   std::optional<GroupKey> last_key;
   /// Each thread's statement passes over the other threads' rows too, so more of them gain little.
   unsigned max_thread_count = 8;
+  /// The gateways whose logs `sources` are known to hold as of now.
+  std::set<GatewayId> current_gateway_ids;
 };
 
 using LedgerGroups = std::map<GroupKey, LedgerTotals>;
@@ -40,7 +42,7 @@ using LedgerGroups = std::map<GroupKey, LedgerTotals>;
 [[nodiscard]] Minute parse_range_end(const std::string& text, std::string_view name);
 
 /// Sums the matching minutes of the matching connections. Throws InputError beyond `query.max_group_count` groups.
-/// It reports a gap for each end of the time range that lies within lost minutes.
+/// It reports a gap for each end of the time range that lies within missing minutes, and for each LogLoss in it.
 [[nodiscard]] LedgerGroups run_ledger_query(const LedgerQuery& query);
 
 }  // namespace vuora

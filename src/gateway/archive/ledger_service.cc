@@ -10,6 +10,7 @@
 #include "gateway/archive/backlog_time_file.h"
 #include "gateway/archive/file_storage.h"
 #include "gateway/archive/ledger_clock.h"
+#include "gateway/archive/pending_size_file.h"
 #include "gateway/archive/session_events.h"
 #include "gateway/archive/shared_archive.h"
 #include "gateway/archive/shared_memory.h"
@@ -86,7 +87,7 @@ struct LedgerService::Components {
             {config.gateway_id, config.log_retention, generate_random<std::uint64_t>(),
              [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); },
              config.archive_retention.value_or(0s), backlog_time_file.get_start_time(), config.copy_urgent_entries,
-             std::bind_front(&Components::preserve_backlog, this)},
+             std::bind_front(&Components::preserve_backlog, this), saved_pending_sizes},
             memory.get_region(), storage, [this] { return create_archive_handle(); }, clock.read_time()) {}
 
   [[nodiscard]] bool is_past_stop_deadline() const { return get_monotonic_time() >= stop_deadline.load(); }
@@ -167,6 +168,10 @@ struct LedgerService::Components {
       if (std::exchange(has_saved_state, true)) memory.repair_link();  // The link is new at the first call.
       runs.save_changes();
       backlog_time_file.save_health(ledger.get_health(now.monotonic), now);
+      if (WatermarkSizes sizes = ledger.get_pending_sizes(); sizes != saved_pending_sizes) {
+        write_pending_sizes(get_ledger_directory(config.data_directory), sizes);
+        saved_pending_sizes = std::move(sizes);
+      }
     } catch (const std::system_error& error) {
       spdlog::debug("cannot save the ledger's state: {}", error.what());  // The log writer reports a failing disk.
     }
@@ -216,6 +221,7 @@ struct LedgerService::Components {
   std::uint64_t last_receipt = runs.get_local_run().run_number;
   std::vector<LedgerEntry> recovered_backlog;  // Until `ledger` has queued it.
   UploadProgressWriter progress_writer;
+  WatermarkSizes saved_pending_sizes = read_pending_sizes(get_ledger_directory(config.data_directory));
   Ledger ledger;
   LedgerHealth logged_health;
   std::map<LedgerTask, std::unique_ptr<PeriodicTask>> task_threads;

@@ -9,6 +9,7 @@
 #include "core/ledger/error_tracker.h"
 #include "core/ledger/ledger_reader.h"
 #include "gateway/archive/file_storage.h"
+#include "gateway/archive/pending_size_file.h"
 #include "gateway/archive/shared_memory.h"
 
 namespace vuora {
@@ -89,6 +90,13 @@ std::vector<std::string> LogStore::read_directory(const std::filesystem::path& d
     results.push_back(std::async(results.empty() ? std::launch::deferred : std::launch::async, read_segments, sizes));
   }
   std::vector<std::string> damaged_names;
+  const WatermarkSizes pending_sizes = read_pending_sizes(directory);
+  std::map<std::string, std::size_t> file_sizes = storage.list_files();
+  for (const auto& [id, size] : pending_sizes) {
+    const SegmentFile segment{.id = id, .size = size};
+    if (std::max(file_sizes[segment.get_name()], count_skipped_bytes(archived_sizes_, segment)) < size)
+      damaged_names.push_back(segment.get_name());
+  }
   for (auto& result : results) {
     auto [part, names] = result.get();
     std::ranges::move(names, std::back_inserter(damaged_names));

@@ -45,6 +45,16 @@ class SharedArchive::Handle final : public Archive {
     return entries;
   }
 
+  void write_loss(const LogLoss& loss) override {
+    owner_.run_operation([&](SqlArchive& archive) { archive.write_loss(loss); });
+  }
+
+  bool has_pending_loss(GatewayId uploader_id, SegmentId segment_id) override {
+    bool has_loss = false;
+    owner_.run_operation([&](SqlArchive& archive) { has_loss = archive.has_pending_loss(uploader_id, segment_id); });
+    return has_loss;
+  }
+
  private:
   SharedArchive& owner_;
 };

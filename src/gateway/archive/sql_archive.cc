@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/ledger/error_tracker.h"
+#include "gateway/archive/log_losses.h"
 #include "gateway/archive/minute_tables.h"
 #include "gateway/archive/session_events.h"
 
@@ -64,6 +65,14 @@ Watermarks SqlArchive::read_watermarks(GatewayId uploader_id) {
                                                                        {decode_minute(row, 2), decode_minute(row, 3)}};
               });
   return watermarks;
+}
+
+void SqlArchive::write_loss(const LogLoss& loss) { store_log_loss(*connection_, {loss}); }
+
+bool SqlArchive::has_pending_loss(GatewayId uploader_id, SegmentId segment_id) {
+  return std::ranges::any_of(read_log_losses(*connection_), [&](const StoredLogLoss& stored) {
+    return stored.loss.uploader_id == uploader_id && stored.loss.segment_id == segment_id && !stored.is_discarded;
+  });
 }
 
 void SqlArchive::write_progress(GatewayId uploader_id, UploadProgress progress) {

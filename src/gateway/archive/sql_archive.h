@@ -28,6 +28,8 @@ class SqlArchive final : public Archive {
   void write_dependent_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
                              const Watermarks& watermarks, const WatermarkSizes& required_sizes) override;
   [[nodiscard]] std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) override;
+  void write_loss(const LogLoss& loss) override;
+  [[nodiscard]] bool has_pending_loss(GatewayId uploader_id, SegmentId segment_id) override;
 
   /// See ArchiveSchema. Progress, markers and expired keys are then not written.
   [[nodiscard]] bool is_restricted() const { return schema_ == ArchiveSchema::restricted; }

@@ -6,9 +6,12 @@
 
 #include "core/ledger/history_log.h"
 #include "core/ledger/random_entries.h"
+#include "core/ledger/replicator.h"
+#include "gateway/archive/archive_copy.h"
 #include "gateway/archive/archive_retention.h"
 #include "gateway/archive/file_storage.h"
 #include "gateway/archive/gateway_retirement.h"
+#include "gateway/archive/log_losses.h"
 #include "gateway/archive/sql_archive.h"
 #include "platform/io/file.h"
 #include "support/temporary_directory.h"
@@ -54,8 +57,8 @@ class FleetLedgerTest : public testing::Test {
     return {receipt_, read_gateway_runs(get_data_directory(id))};
   }
 
-  [[nodiscard]] Traffic query_sent(const LedgerFilter& filter = {}) {
-    LedgerFleet fleet{.data_directory = get_data_directory(0)};
+  [[nodiscard]] Traffic query_sent(const LedgerFilter& filter = {}, GatewayId local_id = 0) {
+    LedgerFleet fleet{.local_id = local_id, .data_directory = get_data_directory(local_id)};
     for (const GatewayId id : listed_ids_) fleet.gateways.push_back({.addresses = {.gateway_id = id}});
     fleet.request_upload = [this](const FleetMember& gateway, const UploadRequest&) {
       return upload_entries(gateway.addresses.gateway_id);
@@ -150,6 +153,50 @@ TEST_F(FleetLedgerTest, RangeThatEndsWithinTheMinutesOfALostHostFails) {
   expect_gap({.minutes = {.end = kFirstMinute + 5min}}, text);
   expect_gap({.minutes = {.start = kFirstMinute + 10min}}, text);
   EXPECT_EQ(query_sent({.minutes = {kFirstMinute, kFirstMinute + 11min}}), make_traffic(600));
+}
+
+TEST_F(FleetLedgerTest, MinutesOfAGatewayThatIsDownAreNotCalledLost) {
+  GatewayRecord record = make_gateway_record(600, make_counters(600, 600));
+  record.bottleneck_seconds[Bottleneck::none] = 600;
+  write_log(2, {make_entry(record, RecordOrigin::handover, kFirstMinute + 10min)});
+  const LedgerQuery query{{location_}, {.minutes = {.end = kFirstMinute + 5min}}, {}, kNow};
+  EXPECT_THAT([&] { return run_ledger_query(query); },
+              ThrowsMessage<StorageError>(HasSubstr("may still be in its log")));
+  write_retirement(archive_.get_connection(), 1, 5);
+  EXPECT_THAT([&] { return run_ledger_query(query); }, ThrowsMessage<StorageError>(HasSubstr("minutes were lost")));
+}
+
+TEST_F(FleetLedgerTest, DamagedLogFailsEveryGatewaysQueryUnlessItIsArchived) {
+  silent_ids_.clear();
+  const auto upload_damaged_log = [&](bool is_uploaded) {
+    const auto path = write_log(1, {make_final_entry(10, {.connection_id = segment_count_})}, is_uploaded);
+    pending_entries_.clear();
+    std::string content = read_file(path);
+    content.back() ^= 1;
+    write_file_atomically(path, content);
+    FileStorage storage(path.parent_path());
+    HistoryLog history(storage, 0);
+    history.load_segments(list_segments(storage));
+    const auto connect = [&] { return std::make_shared<SqlArchive>(location_, SqlOptions{.is_writer = true}); };
+    Replicator({.gateway_id = 1}, storage, history, connect, {}).upload_log({.wall = kNow});
+    return path.filename().string();
+  };
+  upload_damaged_log(true);
+  for (const GatewayId id : {0, 1, 2}) EXPECT_EQ(query_sent({}, id), make_traffic(10));
+  const std::string name = upload_damaged_log(false);
+  for (const GatewayId id : {0, 1, 2}) {
+    EXPECT_THAT([&] { return query_sent({}, id); }, ThrowsMessage<StorageError>(HasSubstr(name)));
+  }
+  expect_gap({.account = "acme", .minutes = {kFirstMinute, kFirstMinute + 1min}}, name);
+  EXPECT_EQ(query_sent({.minutes = {kFirstMinute + 2h}}), Traffic{});
+
+  const std::string copy_location = location_ + ".copy";
+  copy_archive(location_, copy_location, kNow);
+  EXPECT_THAT([&] { return run_ledger_query({{copy_location}}); }, ThrowsMessage<StorageError>(HasSubstr(name)));
+  EXPECT_TRUE(discard_log_losses(archive_.get_connection(), 2).empty());
+  EXPECT_EQ(discard_log_losses(archive_.get_connection(), 1).size(), 1);
+  copy_archive(copy_location, location_, kNow);
+  EXPECT_EQ(query_sent(), make_traffic(10));
 }
 
 TEST_F(FleetLedgerTest, LateUploadOfTheLogClosesTheGapOfAHandover) {

@@ -22,10 +22,13 @@ class LedgerFixture : public testing::Test {
 
   void restart_ledger(Failure failure) {
     slots_.clear();
+    const bool keeps_sizes = ledger_ && failure < Failure::disk;
+    const WatermarkSizes pending_sizes = keeps_sizes ? ledger_->get_pending_sizes() : WatermarkSizes{};
     ledger_.reset();
     if (failure >= Failure::power) region_.assign(region_.size(), 0);
     if (failure >= Failure::disk) storage_.get_files().clear();
-    const LedgerConfig config{.gateway_id = 1, .seed = ++start_count_, .copy_urgent_entries = copy_entries_};
+    const LedgerConfig config{
+        .gateway_id = 1, .seed = ++start_count_, .copy_urgent_entries = copy_entries_, .pending_sizes = pending_sizes};
     ledger_ = std::make_unique<Ledger>(config, region_, storage_, archive_.get_connector(), now_);
   }
 

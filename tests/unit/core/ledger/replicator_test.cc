@@ -84,6 +84,60 @@ TEST_F(ReplicatorTest, FindsAndRepairsCorruptionInAnUploadedSegment) {
   EXPECT_TRUE(visit_gateway_entries({storage_}, {}, [](const LedgerEntry&) {}).empty());
 }
 
+TEST_F(ReplicatorTest, AnyDamageBeforeTheUploadIsALoss) {
+  archive_.set_available(false);
+  for (const std::int64_t sent_count : {10, 20}) save_closed_connection(sent_count);
+  const auto [name, content] = *storage_.get_files().begin();
+  const WatermarkSizes pending_sizes = ledger_->get_pending_sizes();
+  const auto count_losses = [&](const std::optional<ByteVector>& damaged_content) {
+    MemoryStorage storage;
+    if (damaged_content) storage.get_files()[name] = *damaged_content;
+    MemoryArchive archive;
+    ByteVector region(region_.size());
+    Ledger({.pending_sizes = pending_sizes}, region, storage, archive.get_connector(), now_).flush_tasks(now_);
+    return std::ranges::count_if(archive.get_losses(),
+                                 [](const LogLoss& loss) { return loss.minutes.contains(kFirstMinute); });
+  };
+  EXPECT_EQ(count_losses(content), 0);
+  EXPECT_EQ(count_losses(std::nullopt), 1);
+  for (std::size_t offset = 0; offset < content.size(); ++offset) {
+    const ByteView prefix = ByteView(content).first(offset);
+    EXPECT_EQ(count_losses(ByteVector(prefix.begin(), prefix.end())), 1) << offset;
+    ByteVector damaged_content = content;
+    damaged_content[offset] ^= 0x80;
+    EXPECT_EQ(count_losses(damaged_content), 1) << offset;
+    ByteVector interrupted_content = content;
+    interrupted_content.insert(interrupted_content.end(), prefix.begin(), prefix.end());
+    EXPECT_EQ(count_losses(interrupted_content), 0) << offset;
+  }
+}
+
+TEST_F(ReplicatorTest, DamagedSegmentStaysUntilItsLossIsDiscarded) {
+  archive_.set_available(false);
+  save_closed_connection(10);
+  storage_.get_files().begin()->second.back() ^= 1;
+  restart_ledger(Failure::power);
+  for (int wipe_count = 0; wipe_count < 2; ++wipe_count) {
+    archive_ = {};
+    advance_time(5min);
+    EXPECT_EQ(archive_.get_losses().size(), 1);
+    EXPECT_EQ(visit_gateway_entries({storage_}, {}, [](const LedgerEntry&) {}).size(), 1);
+  }
+  archive_.get_losses().clear();
+  advance_time(2min);
+  EXPECT_TRUE(visit_gateway_entries({storage_}, {}, [](const LedgerEntry&) {}).empty());
+}
+
+TEST_F(ReplicatorTest, DamageThatTheCacheCoversIsNoLoss) {
+  archive_.set_available(false);
+  save_closed_connection(10);
+  storage_.get_files().begin()->second.back() ^= 1;
+  archive_.set_available(true);
+  advance_time(2min);
+  expect_both_copies(10);
+  EXPECT_TRUE(archive_.get_losses().empty());
+}
+
 TEST_F(ReplicatorTest, DeletesASegmentOnlyWhenItIsExpiredAndArchived) {
   save_closed_connection(10);
   advance_time(std::chrono::days{29}, 1h);
