@@ -80,26 +80,33 @@ def load_logins(session_count: int) -> dict[str, Any]:
     return scenario | {"groups": [agents | {"session_count": session_count, "ramp_s": DURATION_S - 1}]}
 
 
+def sum_shown_mbps(run: SampledRun, scenario: dict[str, Any]) -> float:
+    session_counts = {group["name"]: group["session_count"] for group in scenario["groups"]}
+    return float(sum(row["shown_mbps"] * session_counts[row["group"]] for row in run.summary["picture"]))
+
+
+def format_violations(run: SampledRun) -> str:
+    broken = [f"{row['clause']} {row['violations']}" for row in run.summary["clauses"] if row["violations"]]
+    return ", ".join(broken + ["invalid run"] * (run.summary["exit_code"] == 3))
+
+
 def measure_case(name: str, scenario: dict[str, Any], restrict: Restriction | None = None) -> list[str]:
     """Return a row of HEADER. The pictures' figures are those of the sessions that have started."""
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
         run = SampledRun(scenario, "run", Path(directory), handle_gateway=restrict and partial(restrict, stack))
         started_ids = {row["session_id"] for row in run.export_table("states") if row["state"] == "active"}
-    session_counts = {group["name"]: group["session_count"] for group in scenario["groups"]}
-    started_fraction = len(started_ids) / sum(session_counts.values())
+    started_fraction = len(started_ids) / sum(group["session_count"] for group in scenario["groups"])
     pictures = {row["group"]: row for row in run.summary["picture"]}
     figures = [
-        sum(row["shown_mbps"] * session_counts[group] for group, row in pictures.items()),
+        sum_shown_mbps(run, scenario),
         pictures["light_agents"]["shown_fps"] / started_fraction,
         run.read_figure("light_p99_ms"),
         pictures.get("video", {}).get("shown_fps", math.nan),
         min(row["smooth_percent"] for group, row in pictures.items() if group != "storm") / started_fraction,
         run.read_figure("max_share_error_percent"),
     ]
-    broken = [f"{row['clause']} {row['violations']}" for row in run.summary["clauses"] if row["violations"]]
-    broken += ["invalid run"] * (run.summary["exit_code"] == 3)
     label = name if started_fraction == 1 else f"{name}, {len(started_ids)} started"
-    return [label, f"{run.compute_steady_cores():.2f}", *(f"{figure:.1f}" for figure in figures), ", ".join(broken)]
+    return [label, f"{run.compute_steady_cores():.2f}", *(f"{value:.1f}" for value in figures), format_violations(run)]
 
 
 def main() -> None:

@@ -36,7 +36,7 @@ def load_scenario_file(path: Path) -> dict[str, Any]:
     return scenario
 
 
-def load_scenario(name: str, session_count: int | None = None, **cluster_settings: str) -> dict[str, Any]:
+def load_scenario(name: str, session_count: int | None = None, **cluster_settings: str | int) -> dict[str, Any]:
     """Return scenarios/`name`.toml with other cluster settings, and with `session_count` sessions in each group."""
     scenario = load_scenario_file(SCENARIO_DIRECTORY / f"{name}.toml")
     scenario.setdefault("cluster", {}).update(cluster_settings)

@@ -1,0 +1,63 @@
+#!/usr/bin/python3
+"""Print one gateway's CPU time, memory, shown rate and light delay under each named load, with real processes."""
+
+import argparse
+import tempfile
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from cpu_shortage import format_violations, load_mix, sum_shown_mbps
+from run_results import VUORA, print_table
+from scenario_runs import SampledRun, load_scenario
+
+HEADER = ["load", "cores", "MB", "shown Mbps", "light fps", "p99 ms", "share error %", "broken"]
+
+
+def load_light(session_count: int) -> dict[str, Any]:
+    return load_scenario("idle", session_count, max_sessions=session_count)
+
+
+def load_agents_in_storm(session_count: int) -> dict[str, Any]:
+    """Return full_gateway.toml's storm beside `session_count` call-center sessions."""
+    scenario = load_mix(1)
+    groups = {group["name"]: group for group in scenario["groups"]}
+    scenario["groups"] = [groups["light_agents"] | {"session_count": session_count, "ramp_s": 3}, groups["storm"]]
+    scenario["cluster"]["max_sessions"] = session_count + groups["storm"]["session_count"]
+    return scenario
+
+
+LOADS: dict[str, Callable[[], dict[str, Any]]] = {
+    **{f"light_{count}": partial(load_light, count) for count in (250, 1500, 3000)},
+    "full_gateway": partial(load_scenario, "full_gateway"),
+    "two_cores": partial(load_mix, 1, core_count=2),
+    "agents_5000": partial(load_agents_in_storm, 5000),
+    "mix_3000": partial(load_mix, 3),
+}
+
+
+def measure_load(name: str, program: Path) -> list[str]:
+    scenario = LOADS[name]()
+    with tempfile.TemporaryDirectory() as directory:
+        run = SampledRun(scenario, "run", Path(directory), program)
+    figures = [
+        run.read_figure("final_rss_mb"),
+        sum_shown_mbps(run, scenario),
+        run.get_figure(scenario["groups"][0]["name"], "picture", "shown_fps"),
+        run.read_figure("light_p99_ms"),
+        run.read_figure("max_share_error_percent"),
+    ]
+    return [name, f"{run.compute_steady_cores():.3f}", *(f"{value:.1f}" for value in figures), format_violations(run)]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("loads", nargs="+", choices=LOADS)
+    parser.add_argument("--program", type=Path, default=VUORA, help="another build's vuora, which runs its own rig")
+    arguments = parser.parse_args()
+    print_table(HEADER, [measure_load(name, arguments.program) for name in arguments.loads])
+
+
+if __name__ == "__main__":
+    main()
