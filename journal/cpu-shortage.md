@@ -16,8 +16,8 @@ a report, so the rate dived to its floor. Under a cgroup quota no worker was eve
   Light flows' frame rate falls only once that share is at its floor.
 - **An encoder that ignores the target** is batched by the library. A frame waits only if the previous one was more recent than the
   batch delay, so an encoder that obeys never waits.
-- **Stolen time** also idles the link, and the burst bound forbids making up for it. So the pacing rate follows what is sent while
-  the pacer's debt is full and short stalls explain it.
+- **Stolen time** also idles the link, and the burst bound forbids making up for it. At first the pacing rate followed what was sent while
+  the pacer's debt was full and short stalls explained it. [That rule is deleted](#the-rule-for-stolen-time).
 - **Admission** scales the session count by the utilization that heavy flows at 30 fps would cause. It begins after a second of
   overload, and refuses only logins and balancing moves. A limited gateway asks for at most two moves a second.
 - **The lab's encoders** capture nothing at a tick above the target, as the API asks. The next frame grows with the square root of
@@ -105,6 +105,22 @@ I suspect their heartbeats and probes, but did not count them. With stolen time 
 real-time task stands in for the hypervisor there, so the starvation detector may have suspended one of the two threads.
 
 Without segmentation offload, one run of 100 designers took 0.92 cores for 1.48 Gbps, and the TLS proxy 2.17.
+
+## The rule for stolen time
+
+In [the full-size Bytes run](full-size-runs.md), gateways at half of their uplink lowered their pacing rate in 34% of their seconds. One stall of
+45 ms fills the pacer's debt at any load. The rule then took the sent rate, which was only the demand, for the capacity, fell to its floor, and
+rose by 2% a second. I stopped one gateway at random, for exponential times, and deleted the rule. Each cell is one run with it, then without.
+
+| Load; stopped time; mean pause | Time under 90% of the rate, % | Share error, % | Video, Mbps | Broken cases |
+| --- | --- | --- | --- | --- |
+| A gateway of Bytes; 20%; 15 ms. Real, beside 779f3ced | 20, 0 | | 10.1, 10.1 | 0, 0 |
+| The same; 40%; 20 ms. Simulated, like the rest | 31, 0 | | 9.9, 9.1 | 0, 0 |
+| 0.15 of `full_gateway.toml`; 20%; 15 ms | 25, 0 | 15.0, 8.5 | 9.2, 9.9 | 3,317, 0 |
+| The same; 30%; 8 ms | 66, 0 | 24.0, 6.3 | 8.1, 9.5 | 7,237, 0 |
+
+So it did harm even on the saturated gateways that it was written for. The slope of virtual time already lowers their shares. What it had gained is
+the storm's own picture: 8 to 9 fps against 3 to 4, with no smooth second either way.
 
 ## Open
 

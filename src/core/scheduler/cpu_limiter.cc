@@ -43,13 +43,6 @@ constexpr double kMinHeavyFraction = 0.05;
 /// time than its deltas. Each adaptive flow, which a lower rate does make cheaper, cancels one such flow.
 constexpr WireRate kMinUnresponsiveShare = WireRate::from_mbps(12);
 
-/// The pacer's headroom repays this much lost time.
-constexpr double kRepaidGapFraction = 0.04;
-/// The link is also idle while the workers read what arrived in a gap, so a gap costs this multiple of its length.
-constexpr double kGapCost = 1.2;
-constexpr double kMinGapLimitFraction = 0.2;
-constexpr double kGapLimitRiseStep = 1.001;
-
 /// A burst of handshakes opens this many streams in each update, and this many in all.
 constexpr std::size_t kMinBurstStreamRate = 20;
 constexpr std::size_t kMinBurstStreamCount = 150;
@@ -81,23 +74,22 @@ void FlowMix::operator+=(const FlowMix& other) {
 }
 
 void CpuLimiter::update_limits(const CpuObservation& observation, Timestamp now) {
-  const auto& [utilization, worst, sent_rate, flows, has_full_debt] = observation;
+  const auto& [utilization, worst, sent_rate, flows] = observation;
   const double pressure = utilization + std::min(to_seconds(worst.input_delay) / to_seconds(kSevereInputDelay), 1.0) +
                           std::max(worst.saturated_fraction - kSevereSaturation, 0.0);
   mean_pressure_ += (pressure - mean_pressure_) * kLoadSampleWeight;
   mean_sent_rate_ = mean_sent_rate_ + (sent_rate - mean_sent_rate_) * kLoadSampleWeight;
   update_session_start_time(worst, now);
-  update_gap_limit(worst.gap_fraction, has_full_debt);
   update_share(flows, pressure, now);
   if (!share_) {
-    rate_limit_ = gap_limit_;
-    frame_rate_limits_ = {.is_limiting = gap_limit_ < max_rate_};
+    rate_limit_ = max_rate_;
+    frame_rate_limits_ = {};
     return;
   }
   const WireRate rate = get_light_rate(flows) + std::max(*share_, kMinCpuShare) * get_heavy_count(flows);
   const double unresponsive_majority =
       (2 * static_cast<double>(flows.unresponsive_count)) - static_cast<double>(flows.get_count());
-  rate_limit_ = std::min(std::max(rate, kMinUnresponsiveShare * unresponsive_majority), gap_limit_);
+  rate_limit_ = std::min(std::max(rate, kMinUnresponsiveShare * unresponsive_majority), max_rate_);
   frame_rate_limits_ = {.light = round_frame_rate(kFullFrameRate * (*share_ / kMinCpuShare)),
                         .heavy = round_frame_rate(*share_ / kSharePerFrame),
                         .is_limiting = true};
@@ -124,17 +116,6 @@ void CpuLimiter::update_share(const FlowMix& flows, double pressure, Timestamp n
   // A lower share would not shorten a burst of handshakes.
   if (now < session_start_time_) share = std::max(share, std::min(*share_, min_frame_rate_share));
   share_ = share > compute_unlimited_share(max_rate_, flows) ? std::nullopt : std::optional(share);
-}
-
-void CpuLimiter::update_gap_limit(double gap_fraction, bool has_full_debt) {
-  if (gap_fraction <= kRepaidGapFraction) {
-    gap_limit_ = max_rate_;
-    return;
-  }
-  // The gaps of one thread need not idle the link, so the limit falls only as far as the sent rate confirms.
-  const WireRate limit = has_full_debt ? std::min(mean_sent_rate_ * (1 - ((kGapCost - 1) * gap_fraction)), gap_limit_)
-                                       : gap_limit_ * kGapLimitRiseStep;
-  gap_limit_ = std::clamp(limit, max_rate_ * std::max(1 - (gap_fraction * kGapCost), kMinGapLimitFraction), max_rate_);
 }
 
 void CpuLimiter::update_session_start_time(const WorkerLoad& worst, Timestamp now) {

@@ -33,7 +33,6 @@ struct CpuObservation {
   WorkerLoad worst;        // The highest values of all workers, and the sum of their counts.
   WireRate sent_rate;
   FlowMix flows;
-  bool has_full_debt = false;  // The pacer cannot repay the link time that the workers miss.
 };
 
 /// Holds the workers' utilization just under 1 with one variable, the heavy flows' share. It sets both the pacing rate
@@ -41,7 +40,7 @@ struct CpuObservation {
 /// that share is at its minimum. See journal/cpu-shortage.md. Not thread-safe.
 class CpuLimiter {
  public:
-  explicit CpuLimiter(WireRate max_rate) : max_rate_(max_rate), gap_limit_(max_rate), rate_limit_(max_rate) {}
+  explicit CpuLimiter(WireRate max_rate) : max_rate_(max_rate), rate_limit_(max_rate) {}
 
   /// Call it about every 50 ms.
   void update_limits(const CpuObservation& observation, Timestamp now);
@@ -54,11 +53,9 @@ class CpuLimiter {
 
  private:
   void update_share(const FlowMix& flows, double pressure, Timestamp now);
-  void update_gap_limit(double gap_fraction, bool has_full_debt);
   void update_session_start_time(const WorkerLoad& worst, Timestamp now);
 
   WireRate max_rate_;
-  WireRate gap_limit_;  // The link is idle while the host runs something else, and no burst may make up for that.
   WireRate rate_limit_;
   FrameRateLimits frame_rate_limits_;
   std::optional<WireRate> share_;  // The mean of the heavy flows. Unset while the CPU time suffices.

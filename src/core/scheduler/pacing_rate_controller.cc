@@ -4,11 +4,11 @@
 
 namespace vuora {
 
-void PacingRateController::update_rate(std::span<const ShardLoad> loads, const PacerState& pacer, CpuMeter& cpu_meter,
+void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireBytes sent, CpuMeter& cpu_meter,
                                        Timestamp now) {
   if (now < update_time_ + kLoadInterval) return;
   const Duration interval = now - std::exchange(update_time_, now);
-  TrafficRates rates{.sent = (pacer.sent - std::exchange(sent_, pacer.sent)) / interval};
+  TrafficRates rates{.sent = (sent - std::exchange(sent_, sent)) / interval};
   WorkerLoad worst;
   FlowMix flows;
   paths_.clear();
@@ -20,8 +20,7 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, const P
     worst = {std::max(worst.saturated_fraction, load.worker.saturated_fraction),
              std::max(worst.input_delay, load.worker.input_delay),
              std::max(worst.stall_fraction, load.worker.stall_fraction),
-             worst.opened_stream_count + load.worker.opened_stream_count,
-             worst.gap_fraction + (load.worker.gap_fraction / static_cast<double>(loads.size()))};
+             worst.opened_stream_count + load.worker.opened_stream_count};
   }
   health_.stall_fraction = worst.stall_fraction;
   const TrafficRates previous = std::exchange(previous_rates_, rates);
@@ -34,7 +33,7 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, const P
   uplink_.update_limit(observation, interval, now);
   const double utilization = cpu_meter.take_utilization(interval);
   sessions_.update_limit(utilization, flows, cpu_.get_frame_rate_limits(), now);
-  cpu_.update_limits({utilization, worst, rates.sent, flows, pacer.has_full_debt}, now);
+  cpu_.update_limits({utilization, worst, rates.sent, flows}, now);
   update_loss_fraction(observation.common.loss_fraction, now);
   VUORA_CHECK_INVARIANT(get_rate() > WireRate{} && get_rate() <= configured_rate_);
 }

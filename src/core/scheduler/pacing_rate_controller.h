@@ -29,11 +29,6 @@ struct ShardLoad {
   WorkerLoad worker;
 };
 
-struct PacerState {
-  WireBytes sent;  // Cumulative.
-  bool has_full_debt = false;
-};
-
 /// Sets the gateway's pacing rate: the least of the configured rate, what the real uplink carries, and what the busiest
 /// worker sustains with slack. Not thread-safe.
 class PacingRateController {
@@ -41,8 +36,8 @@ class PacingRateController {
   PacingRateController(WireRate configured_rate, Timestamp now)
       : configured_rate_(configured_rate), uplink_(configured_rate), cpu_(configured_rate), update_time_(now) {}
 
-  /// Does nothing within kLoadInterval of the last update. `loads` has each shard's newest.
-  void update_rate(std::span<const ShardLoad> loads, const PacerState& pacer, CpuMeter& cpu_meter, Timestamp now);
+  /// Does nothing within kLoadInterval of the last update. `loads` has each shard's newest. `sent` is cumulative.
+  void update_rate(std::span<const ShardLoad> loads, WireBytes sent, CpuMeter& cpu_meter, Timestamp now);
 
   [[nodiscard]] WireRate get_rate() const { return std::min(uplink_.get_limit(), cpu_.get_rate_limit()); }
   [[nodiscard]] WireRate get_uplink_limit() const { return uplink_.get_limit(); }

@@ -118,11 +118,11 @@ void SharedUplink::update_shares() {
   }
   std::unique_lock pacer_lock = lock_pacer();
   const Timestamp now = report_time_;
-  const PacerState pacer{sent_, pacer_.has_full_debt(now)};
+  const WireBytes sent = sent_;
   share_time_ = now;
   pacer_lock.unlock();
 
-  rate_controller_.update_rate(loads_, pacer, cpu_meter_, now);
+  rate_controller_.update_rate(loads_, sent, cpu_meter_, now);
   const WireRate pacing_rate = rate_controller_.get_rate();
   const std::size_t flow_count = demands_.size();
   const AccountDemands accounts(demands_);

@@ -38,7 +38,6 @@ class UplinkPacer {
 
   [[nodiscard]] WireRate get_pacing_rate() const { return pacing_rate_; }
   [[nodiscard]] WireBytes get_debt(Timestamp now) const;
-  [[nodiscard]] bool has_full_debt(Timestamp now) const { return get_debt_duration(now) >= kCatchUpDebt; }
   /// Returns the link time owed for a recent stall. A debt that is small, or older than a share's window, counts as 0.
   [[nodiscard]] Duration get_recent_debt(Timestamp now) const;
   [[nodiscard]] WireBytes get_forgiven_debt() const { return forgiven_debt_; }

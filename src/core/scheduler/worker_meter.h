@@ -16,7 +16,6 @@ struct WorkerLoad {
   Duration input_delay{};         // The least wait of its most overdue stream in the interval.
   double stall_fraction = 0;      // Of the last kHealthWindow.
   std::size_t opened_stream_count = 0;
-  double gap_fraction = 0;  // Of the last kGapWindow, in stalls as short as those of stolen time.
 };
 
 /// Measures whether one shard's worker keeps up with its work.
@@ -49,24 +48,18 @@ class WorkerMeter {
     const Timestamp window_start_time = now - kHealthWindow;
     while (!stalls_.empty() && stalls_.front().end_time <= window_start_time) stalls_.pop_front();
     Duration stall_duration{};
-    Duration gap_duration{};
     for (const auto [start_time, end_time] : stalls_) {
       stall_duration += end_time - std::max(start_time, window_start_time);
-      if (end_time - start_time <= kMaxIterationDuration) {
-        gap_duration += std::max(end_time - std::max(start_time, now - kGapWindow), 0ns);
-      }
     }
     return {.saturated_fraction = to_seconds(std::exchange(saturated_duration_, {})) / to_seconds(interval),
             .input_delay = std::exchange(min_input_delay_, {}).value_or(0ns),
             .stall_fraction = to_seconds(stall_duration) / to_seconds(kHealthWindow),
-            .opened_stream_count = std::exchange(opened_stream_count_, 0),
-            .gap_fraction = to_seconds(gap_duration) / to_seconds(kGapWindow)};
+            .opened_stream_count = std::exchange(opened_stream_count_, 0)};
   }
 
  private:
   /// A longer one was stopped. A shorter one may have shared its core, which is a lack of CPU time.
   static constexpr Duration kMaxIterationDuration = 25ms;
-  static constexpr Duration kGapWindow = 500ms;
 
   struct Stall {
     Timestamp start_time;

@@ -82,26 +82,6 @@ TEST_F(CpuLimiterTest, EveryLimitEndsWithShortage) {
   EXPECT_EQ(sessions_.get_limit(), SessionLimiter::kNoLimit);
 }
 
-TEST_F(CpuLimiterTest, GapsLowerRateOnlyAsFarAsSentRateConfirms) {
-  const auto run_with_gaps = [&](double gap_fraction, double sent_mbps, bool has_full_debt) {
-    for (int index = 0; index < 20; ++index) {
-      update_limits({.utilization = 0.5,
-                     .worst = {.gap_fraction = gap_fraction},
-                     .sent_rate = WireRate::from_mbps(sent_mbps),
-                     .has_full_debt = has_full_debt});
-    }
-  };
-  run_with_gaps(0.3, 9'600, false);
-  EXPECT_EQ(get_limit_mbps(), 9'600);
-  run_with_gaps(0.3, 9'000, true);
-  EXPECT_NEAR(get_limit_mbps(), 8'460, 20);
-  run_with_gaps(0.3, 3'000, true);
-  EXPECT_NEAR(get_limit_mbps(), 6'144, 1);
-  EXPECT_EQ(get_limits().heavy, 0);
-  run_with_gaps(0, 6'000, false);
-  EXPECT_EQ(get_limit_mbps(), 9'600);
-}
-
 TEST_F(CpuLimiterTest, SessionLimitFollowsOnlyLastingOverload) {
   flows_ = {.light_count = 1'000};
   run_workers(0.75, 1s);

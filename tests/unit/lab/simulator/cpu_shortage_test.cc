@@ -37,5 +37,25 @@ TEST(CpuShortageTest, HalfOfTheCpuTimeLowersOnlyHeavyFrameRates) {
   EXPECT_GE(summary["frame_delay"][1]["p50_ms"].get<double>(), 16);
 }
 
+TEST(CpuShortageTest, StolenTimeWithoutShortageKeepsPacingRate) {
+  const SimulatedRun run(R"(
+    duration_s = 3
+    cluster = { uplink_mbps = 200 }
+    [[groups]]
+    name = "video"
+    session_count = 12
+    trace = "traces/video.csv"
+    [[events]]
+    at_s = 1
+    action = "pause_gateway"
+    gateway = 0
+    duration_s = 0.022
+    repeat_every_s = 0.06
+    repeat_count = 30)");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  const auto get_rate = [](const UplinkRow& row) { return row.status.pacing_rate.to_mbps(); };
+  EXPECT_THAT(run.read_rows<UplinkRow>(), testing::Each(testing::ResultOf(get_rate, testing::DoubleNear(192, 0.01))));
+}
+
 }  // namespace
 }  // namespace vuora
