@@ -6,6 +6,8 @@
    What starts the first move without a fault, in either layout?
 2. The full size: does anything grow with the number of gateways or hosts, and do the targets hold beside the slowest of 240 VMs?
 3. The full size again, with 6 cores for each VM, 22 peers for each host and a host for the services: how much of the first runs' failure was the rig's?
+4. A tenth again, on 25 VMs: does our own load, or the size or the idle policy of a VM, cause the stolen time? Which clauses fail on hosts that have their time?
+5. The full size a third time: what remains once those are fixed?
 
 The VMs are shared AMD EPYC machines with an MTU of 60,000. Every figure is one run. **No run of a fleet passed.**
 
