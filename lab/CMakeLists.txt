@@ -7,7 +7,7 @@ vuora_add_library(link vuora_lab_records)
 vuora_add_library(workload vuora_media_clip vuora_lab_records vuora_endpoint PkgConfig::xxhash)
 vuora_add_library(relay vuora_lab_link)
 vuora_add_library(direct vuora_lab_relay vuora_endpoint)
-vuora_add_library(simulator vuora_lab_link vuora_lab_workload vuora_lab_check)
+vuora_add_library(simulator vuora_lab_link vuora_lab_workload vuora_lab_check vuora_lab_process)
 vuora_add_library(process vuora_platform_io PkgConfig::httplib PkgConfig::libpq)
 vuora_add_library(runner vuora_lab_process vuora_lab_check vuora_lab_workload vuora_lab_direct vuora_gateway)
 

@@ -58,7 +58,7 @@ pid_t spawn_process(ProcessOptions& options) {
   std::ranges::transform(options.arguments, arguments.begin(), [](std::string& argument) { return argument.data(); });
   const std::vector<char*> environment = filter_environment();
   const pid_t parent_id = ::getpid();
-  const pid_t process_id = check_system_call(::fork(), "fork");
+  const pid_t process_id = fork_dependent_process();
   if (process_id > 0) return process_id;
   if (prepare_child(options, log.get(), parent_id)) ::execvpe(arguments[0], arguments.data(), environment.data());
   ::_exit(kExitNotRun);
@@ -67,6 +67,13 @@ pid_t spawn_process(ProcessOptions& options) {
 double convert_to_seconds(timeval time) { return to_seconds((time.tv_sec * 1s) + (time.tv_usec * 1us)); }
 
 }  // namespace
+
+pid_t fork_dependent_process() {
+  const pid_t parent_id = ::getpid();
+  const pid_t process_id = check_system_call(::fork(), "fork");
+  if (process_id == 0 && (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_id)) ::_exit(kExitNotRun);
+  return process_id;
+}
 
 ChildProcess::ChildProcess(ProcessOptions options)
     : options_(std::move(options)), process_id_(spawn_process(options_)) {}

@@ -33,6 +33,10 @@ struct ProcessExit {
   std::int64_t max_rss_bytes = 0;
 };
 
+/// Forks a child that gets SIGKILL when the calling thread ends, so that no copy of the caller's sockets outlives it.
+/// Returns 0 in the child. Throws std::system_error.
+[[nodiscard]] pid_t fork_dependent_process();
+
 /// A process that is killed when this object is destroyed, or when the thread that created it ends in any way.
 /// It does not inherit the environment variables that would override its configuration.
 class ChildProcess {

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "lab/process/child_process.h"
 #include "platform/io/address.h"
 #include "platform/io/socket_option.h"
 
@@ -26,7 +27,7 @@ FileDescriptor duplicate_descriptor(const FileDescriptor& process, int descripto
 }  // namespace
 
 bool SocketBlackhole::is_supported() {
-  const pid_t process_id = check_system_call(::fork(), "fork");
+  const pid_t process_id = fork_dependent_process();
   if (process_id == 0) ::_exit(::pause());
   const bool is_permitted = duplicate_descriptor(open_process(process_id), STDERR_FILENO).get() >= 0;
   ::kill(process_id, SIGKILL);

@@ -12,8 +12,11 @@
 namespace vuora {
 namespace {
 
-/// Covers the slowest step that a host waits for: the others' file transfers.
-constexpr Duration kPeerTimeout = 10min;
+/// Covers the slowest step that a host waits for: three roles of nodes that do not exit. A runner that is frozen for
+/// longer is lost, although its kernel answers.
+constexpr Duration kPeerTimeout = 4min;
+/// The first host may itself be waiting for lost hosts, and the others must outlast that.
+constexpr Duration kFirstHostTimeout = 3 * kPeerTimeout;
 /// A host whose kernel answers nothing for this long is lost.
 constexpr Duration kHostSilenceTimeout = 60s;
 /// The sample with the shortest round trip is used.
@@ -60,8 +63,9 @@ ByteView HostChannel::receive_bytes() {
 }
 
 void HostChannel::wait_for_peer(short events) const {
-  if (wait_for_socket(stream_.get_socket(), events, get_monotonic_time() + kPeerTimeout)) return;
-  throw std::runtime_error(fmt::format("host {} did not answer for {} s", peer_host_index_, to_seconds(kPeerTimeout)));
+  const Duration timeout = peer_host_index_ == 0 ? kFirstHostTimeout : kPeerTimeout;
+  if (wait_for_socket(stream_.get_socket(), events, get_monotonic_time() + timeout)) return;
+  throw std::runtime_error(fmt::format("host {} did not answer for {} s", peer_host_index_, to_seconds(timeout)));
 }
 
 HostGroup::HostGroup(std::size_t host_index, std::size_t host_count, const SocketAddress& address,

@@ -13,6 +13,7 @@
 #include "core/base/error.h"
 #include "lab/check/check.h"
 #include "lab/check/clause.h"
+#include "lab/process/child_process.h"
 #include "lab/records/connection_rows.h"
 #include "lab/records/run_directory.h"
 #include "lab/records/table_writer.h"
@@ -99,7 +100,7 @@ pid_t start_seed_process(const FaultSearchConfig& config, std::uint64_t seed) {
   fs::create_directories(get_case_directory(run_directory));
   fs::remove(get_failures_path(run_directory));
   std::ignore = std::fflush(stdout);
-  const pid_t process_id = check_system_call(::fork(), "fork");
+  const pid_t process_id = fork_dependent_process();
   if (process_id != 0) return process_id;
 
   const rlimit cpu_limit{.rlim_cur = kMaxSeedCpuSeconds, .rlim_max = kMaxSeedCpuSeconds + 1};

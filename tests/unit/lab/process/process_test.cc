@@ -1,6 +1,8 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/wait.h>
 
 #include <set>
 
@@ -40,6 +42,17 @@ TEST(ChildProcessTest, ReportsMissingProgram) {
 TEST(ChildProcessTest, KillsProcessThatIsNotReadyInTime) {
   const auto run_program = [] { wait_for_program({"sleep", "1000"}, 10ms); };
   EXPECT_THAT(run_program, ThrowsMessage<std::runtime_error>(HasSubstr("did not respond in time")));
+}
+
+TEST(ChildProcessTest, ForkedChildReleasesInheritedDescriptorsWhenParentDies) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::pipe2(ends.data(), O_CLOEXEC), 0);
+  const FileDescriptor reader(ends[0]);
+  const pid_t parent_id = fork_dependent_process();
+  if (parent_id == 0) ::_exit(fork_dependent_process() == 0 ? ::pause() : 0);
+  ::close(ends[1]);
+  ASSERT_EQ(::waitpid(parent_id, nullptr, 0), parent_id);
+  EXPECT_TRUE(wait_for_socket(reader.get(), POLLIN, get_monotonic_time() + 60s));
 }
 
 TEST(SocketBlackholeTest, PeerLearnsOfKillOnlyWhenBlackholeEnds) {
