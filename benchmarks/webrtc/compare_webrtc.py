@@ -20,9 +20,9 @@ from link_cases import ALL_CASES, BROWSER_CASES, CASES
 from kernel_network import ISOLATION_PREFIX, compile_delay_line, compile_program
 from lab import PROJECT_ROOT, VUORA_BINARY
 
-CORE_COUNTS = {"webrtc": 3, "vuora": 1, "native": 3, "websocket": 3, "mixed": 3}
-# These run BROWSER_CASES. `mixed` has every second client in a browser.
-BROWSER_SYSTEMS = ["native", "websocket", "mixed"]
+CORE_COUNTS = {"webrtc": 3, "vuora": 1, "native": 3, "webtransport": 3, "websocket": 3, "mixed": 3}
+# These run BROWSER_CASES. `mixed` has every second client in a browser, with WebTransport.
+BROWSER_SYSTEMS = ["native", "webtransport", "websocket", "mixed"]
 COLUMNS = ["mbps", "p99_ms", "shown_p99_ms", "unshown_%", "freeze_ms", "wire_ratio", "rig_late_%"]
 # Figures that only some cases have.
 EXTRA_FIGURES = [

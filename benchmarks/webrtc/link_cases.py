@@ -76,6 +76,7 @@ BROWSER_CASES = {
     "loss_25": Case(dataclasses.replace(FAST_LINK, loss_percent=2, upstream_loss_percent=2), max_mbps=25),
     "steps_25": Case(CLEAN_LINK, max_mbps=25, dip=CapacityDip(start_s=15, end_s=25, capacity_mbps=4)),
     "kill_25": Case(FAST_LINK, max_mbps=25, duration_s=20, kill_s=15),
+    "blocked_25": Case(FAST_LINK, max_mbps=25, duration_s=20, blocks_udp=True),
     "many": Case(LinkSettings(), session_count=200, duration_s=20, max_mbps=1.5, shared_uplink_mbps=1_000),
     "overload": Case(LinkSettings(), session_count=400, duration_s=20, max_mbps=2, shared_uplink_mbps=600),
 }

@@ -12,9 +12,9 @@ from pathlib import Path
 from browser_sessions import BrowserSessions
 from link_cases import ALL_CASES, WARM_UP_S
 from link_figures import compute_figures, compute_share_figures
-from loopback_link import LoopbackLink
+from loopback_link import CLIENT_PORTS, LoopbackLink
+from package_sessions import PackageSessions
 from product_sessions import ProductSessions
-from websocket_sessions import WebSocketSessions
 
 from kernel_network import Host, KernelNetwork, Link, LinkSettings
 
@@ -49,11 +49,14 @@ def measure_run(system: str, case_name: str, program_directory: Path, directory:
     else:
         links = [LoopbackLink(network, case.link)]
         browser_indexes = range(0, 0 if system == "native" else case.session_count, 2 if system == "mixed" else 1)
-        sessions = WebSocketSessions(case, links[0], directory, program, browser_indexes)
+        transport = "websocket" if system == "websocket" else "webtransport"
+        sessions = PackageSessions(case, links[0], directory, program, browser_indexes, transport)
     client = links[-1]
     if case.blocks_udp:
-        rules = "table ip firewall { chain udp_drops { type filter hook forward priority 1; meta l4proto udp drop; }; }"
-        client.middle.run_program("nft", rules)
+        chain = "type filter hook forward priority 1; meta l4proto udp drop;"
+        if isinstance(client, LoopbackLink):
+            chain = f"type filter hook input priority 1; udp dport {{ {', '.join(map(str, CLIENT_PORTS))} }} drop;"
+        client.middle.run_program("nft", f"table ip firewall {{ chain udp_drops {{ {chain} }}; }}")
     counted_links = [] if case.shared_uplink_mbps else links
 
     start_time = time.monotonic() + START_DELAY_S + case.session_count * PROCESS_START_S
@@ -61,7 +64,7 @@ def measure_run(system: str, case_name: str, program_directory: Path, directory:
     sessions.start_streams(start_time)
     sleep_until(first_time)
     initial_counts = count_sent_traffic(*counted_links)
-    initial_cpu_s = sessions.read_gateway_cpu_s() if isinstance(sessions, WebSocketSessions) else 0
+    initial_cpu_s = sessions.read_gateway_cpu_s() if isinstance(sessions, PackageSessions) else 0
     if dip := case.dip:
         for time_s, capacity_mbps in (dip.start_s, dip.capacity_mbps), (dip.end_s, case.link.capacity_mbps):
             sleep_until(start_time + time_s)
@@ -70,7 +73,7 @@ def measure_run(system: str, case_name: str, program_directory: Path, directory:
         sleep_until(start_time + case.kill_s)
         sessions.kill_primary_gateway()
     sleep_until(last_time)
-    cpu_s = sessions.read_gateway_cpu_s() - initial_cpu_s if isinstance(sessions, WebSocketSessions) else 0
+    cpu_s = sessions.read_gateway_cpu_s() - initial_cpu_s if isinstance(sessions, PackageSessions) else 0
     counts = {key: count - initial_counts[key] for key, count in count_sent_traffic(*counted_links).items()}
 
     frames = sessions.collect_frames(start_time)
@@ -84,9 +87,8 @@ def measure_run(system: str, case_name: str, program_directory: Path, directory:
     if system == "mixed":
         figures |= compute_share_figures(case, frames[::2], frames[1::2])
     if isinstance(client, LoopbackLink) and isinstance(sessions, ProductSessions) and counted_links:
-        if case.kill_s:
-            figures["first_frame_s"] = frames[0][0].complete_s
-        else:
+        figures["first_frame_s"] = frames[0][0].complete_s
+        if not case.kill_s:
             figures["link_to_ledger"] = client.count_downstream_bytes() / sessions.read_ledger_bytes()
     (directory / "frames.json").write_text(json.dumps(frames))
     (directory / "figures.json").write_text(json.dumps(figures))

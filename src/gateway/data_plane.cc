@@ -7,6 +7,7 @@
 #include <future>
 
 #include "gateway/shard_steering.h"
+#include "gateway/webtransport/webtransport_acceptor.h"
 #include "gateway/worker_pool.h"
 #include "platform/io/clock.h"
 #include "platform/io/process_settings.h"
@@ -32,10 +33,14 @@ void set_dscp(int socket, int dscp) {
 }
 
 /// Returns one socket per shard, all on `address`.
-std::vector<FileDescriptor> open_shard_sockets(const SocketAddress& address, Role role, std::size_t shard_count) {
+std::vector<FileDescriptor> open_shard_sockets(const SocketAddress& address, Role role, std::size_t shard_count,
+                                               bool report_destination = false) {
   // Without this exclusive bind, a second gateway on the same port would silently join the first one's socket group.
   static_cast<void>(open_udp_socket(address, {}));
-  const UdpSocketOptions options{.enable_gro = false, .reuse_port = true, .report_errors = role == Role::client};
+  const UdpSocketOptions options{.enable_gro = false,
+                                 .reuse_port = true,
+                                 .report_errors = role == Role::client,
+                                 .report_destination = report_destination};
   std::vector<FileDescriptor> sockets(shard_count);
   for (FileDescriptor& socket : sockets) socket = open_udp_socket(address, options);
   attach_steering_program(sockets.front().get(), shard_count);
@@ -66,12 +71,21 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
   std::vector<std::unique_ptr<Worker>> workers;
   std::vector<FileDescriptor> ingest_sockets =
       open_shard_sockets(config.desktop_bind_address, Role::desktop, config.core.shard_count);
-  for (FileDescriptor& socket : open_shard_sockets(config.client_bind_address, Role::client, config.core.shard_count)) {
+  const bool has_webtransport = config.browser_transport == BrowserTransport::webtransport;
+  std::vector<FileDescriptor> client_sockets =
+      open_shard_sockets(config.client_bind_address, Role::client, config.core.shard_count,
+                         has_webtransport && config.client_bind_address.ip == SocketAddress{}.ip);
+  if (has_webtransport) {
+    const bool has_certificate = !config.browser_certificate.certificate_file.empty();
+    quic_router_ = std::make_unique<QuicRouter>(config.core.shard_count, has_certificate);
+    webtransport_acceptor_ = std::make_unique<WebTransportAcceptor>(*quic_router_, client_sockets.front().get());
+  }
+  for (FileDescriptor& socket : client_sockets) {
     set_dscp(socket.get(), config.dscp);
     const std::size_t shard_index = workers.size();
-    workers.push_back(std::make_unique<Worker>(core_, shard_index, std::move(socket),
-                                               std::move(ingest_sockets[shard_index]),
-                                               config.create_tracer ? config.create_tracer(shard_index) : nullptr));
+    workers.push_back(std::make_unique<Worker>(
+        core_, shard_index, std::move(socket), std::move(ingest_sockets[shard_index]),
+        config.create_tracer ? config.create_tracer(shard_index) : nullptr, quic_router_.get()));
   }
   pool_ = std::make_unique<WorkerPool>(std::move(workers), core_.get_uplink());
   const auto find_key = [&policy](std::uint32_t key_id) { return policy.find_key(key_id); };
@@ -96,12 +110,15 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
 void DataPlane::start_client_acceptors(const DataPlaneConfig& config, TlsAcceptor::Callbacks callbacks,
                                        HandshakeLimits limits) {
   std::promise<TlsAcceptor*> client_acceptor;
+  GreetingSource get_greeting;
+  if (webtransport_acceptor_) get_greeting = [this] { return webtransport_acceptor_->list_certificate_hashes(); };
   websocket_acceptor_ = std::make_unique<WebSocketAcceptor>(
       config.browser_certificate,
       [acceptor = client_acceptor.get_future().share()](FileDescriptor socket, const SocketAddress& peer_address,
                                                         std::unique_ptr<StreamLayer> layer) {
         acceptor.get()->add_connection(std::move(socket), peer_address, std::move(layer));
-      });
+      },
+      WebSocketLimits{}, get_greeting);
   callbacks.is_foreign_connection = std::bind_front(&WebSocketAcceptor::supports_connection, websocket_acceptor_.get());
   callbacks.handle_foreign_connection = std::bind_front(&WebSocketAcceptor::add_connection, websocket_acceptor_.get());
   acceptors_.push_back(std::make_unique<TlsAcceptor>(config.client_bind_address, Role::client, callbacks, limits));
@@ -134,7 +151,8 @@ GatewayStatus DataPlane::get_status() {
   GatewayStatus status;
   for (const auto& worker : pool_->get_workers()) worker->collect_status(status);
   for (const HandshakeCounters& handshakes :
-       {acceptors_[0]->get_counters(), acceptors_[1]->get_counters(), websocket_acceptor_->get_counters()}) {
+       {acceptors_[0]->get_counters(), acceptors_[1]->get_counters(), websocket_acceptor_->get_counters(),
+        webtransport_acceptor_ ? webtransport_acceptor_->get_counters() : HandshakeCounters{}}) {
     status.counters.rejection_counts[Rejection::handshake_failed] += handshakes.failed_count;
     status.counters.rejection_counts[Rejection::handshake_timeout] += handshakes.timeout_count;
     status.counters.rejection_counts[Rejection::handshake_limit] += handshakes.evicted_count;

@@ -6,11 +6,14 @@
 #include "core/session/gateway/gateway_core.h"
 #include "core/session/gateway/gateway_tracer.h"
 #include "gateway/cpu_quota_monitor.h"
+#include "gateway/webtransport/browser_transport.h"
 #include "platform/io/tls_acceptor.h"
 #include "platform/websocket/websocket_acceptor.h"
 
 namespace vuora {
 
+class QuicRouter;
+class WebTransportAcceptor;
 class WorkerPool;
 
 struct DataPlaneConfig {
@@ -19,6 +22,7 @@ struct DataPlaneConfig {
   SocketAddress client_bind_address;  // TCP and UDP.
   int dscp = 0;                       // Marks what is sent to clients.
   CertificateFiles browser_certificate;
+  BrowserTransport browser_transport = BrowserTransport::webtransport;
   /// Optional. Called once for each shard.
   std::function<std::unique_ptr<GatewayTracer>(std::size_t shard_index)> create_tracer;
 };
@@ -52,7 +56,9 @@ class DataPlane {
   CpuQuotaMonitor quota_monitor_{core_.get_uplink().get_cpu_meter()};
   mutable std::mutex dial_counter_mutex_;
   DialCounters dial_counters_;
+  std::unique_ptr<QuicRouter> quic_router_;  // Null without WebTransport, like its acceptor.
   std::unique_ptr<WorkerPool> pool_;
+  std::unique_ptr<WebTransportAcceptor> webtransport_acceptor_;
   std::unique_ptr<WebSocketAcceptor> websocket_acceptor_;
   std::vector<std::unique_ptr<TlsAcceptor>> acceptors_;
 };

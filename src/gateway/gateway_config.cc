@@ -59,6 +59,7 @@ std::vector<Setting> declare_settings(GatewayConfig& config) {
        "PEM certificate chain for browsers on the client port"},
       {"client_private_key_file", bind_path(config.browser_certificate.private_key_file),
        "PEM private key for browsers on the client port"},
+      {"browser_transport", bind_enum(config.browser_transport), "What carries the datagrams of browsers"},
       {"peer_bind", bind_string(config.peer.bind_address), "TCP address for other gateways"},
       {"peer_advertise", bind_string(config.peer.advertised_address), "Address that other gateways connect to"},
 

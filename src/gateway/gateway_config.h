@@ -7,6 +7,7 @@
 #include "gateway/admin/admin_client.h"
 #include "gateway/directory/etcd_config.h"
 #include "gateway/directory/fleet_member.h"
+#include "gateway/webtransport/browser_transport.h"
 #include "platform/http/http_server.h"
 #include "platform/http/server_certificate.h"
 
@@ -38,6 +39,7 @@ struct GatewayConfig {
   std::string metrics_bind_address;
   int dscp = 0;
   CertificateFiles browser_certificate;
+  BrowserTransport browser_transport = BrowserTransport::websocket;
 
   std::vector<FleetMember> gateways;
   EtcdConfig etcd;

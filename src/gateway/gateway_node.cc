@@ -42,6 +42,7 @@ DataPlaneConfig create_data_plane_config(const GatewayConfig& config, const Trac
           .client_bind_address = resolve_address(config.client.bind_address),
           .dscp = config.dscp,
           .browser_certificate = config.browser_certificate,
+          .browser_transport = config.browser_transport,
           .create_tracer = create_tracer};
 }
 

@@ -46,7 +46,7 @@ void log_lost_segmentation(const SocketAddress& address) {
 }  // namespace
 
 Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_socket, FileDescriptor ingest_socket,
-               std::unique_ptr<GatewayTracer> tracer)
+               std::unique_ptr<GatewayTracer> tracer, QuicRouter* quic_router)
     : pool_(kMaxCachedBufferSize),
       tracer_(std::move(tracer)),
       shard_(core, shard_index, *this, pool_, tracer_.get(), generate_random<std::uint64_t>(), get_monotonic_time()),
@@ -60,6 +60,9 @@ Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_so
   deferrable_epoll_.change_interest(EPOLL_CTL_ADD, udp_socket_.get(), EPOLLIN);
   urgent_epoll_.change_interest(EPOLL_CTL_ADD, ingest_socket_.get_descriptor(), EPOLLIN);
   urgent_epoll_.change_interest(EPOLL_CTL_ADD, task_event_.get_descriptor(), EPOLLIN);
+  if (quic_router == nullptr) return;
+  webtransport_.emplace(*quic_router, shard_index, shard_);
+  deferrable_epoll_.change_interest(EPOLL_CTL_ADD, webtransport_->get_descriptor(), EPOLLIN);
 }
 
 void Worker::add_connection(AcceptedConnection connection) {
@@ -171,6 +174,8 @@ void Worker::handle_event(const epoll_event& event, Timestamp now) {
     read_datagrams();
   } else if (event.data.fd == ingest_socket_.get_descriptor()) {
     read_ingest_datagrams();
+  } else if (webtransport_ && event.data.fd == webtransport_->get_descriptor()) {
+    webtransport_->read_packets();
   } else {
     Stream& stream = *streams_[event.data.fd];
     charge_event(stream, now);
@@ -210,6 +215,10 @@ void Worker::read_datagrams() {
     for (const ReceivedSegments& datagram : batch) {
       rejection_counts_[Rejection::receive_socket_overflow] +=
           datagram.drop_count - std::exchange(udp_drop_count_, datagram.drop_count);
+      if (webtransport_ && webtransport_->route_packet(datagram)) {
+        if (flood_filter_.is_active()) flood_filter_.record_datagram(datagram, false);
+        continue;
+      }
       const std::uint64_t previous_rejected_count = shard_.count_rejected_datagrams();
       shard_.handle_datagram(
           {.bytes = datagram.bytes, .route = {datagram.source}, .arrival_time = datagram.arrival_time}, now);
@@ -222,6 +231,7 @@ void Worker::read_datagrams() {
   } while (has_unread_datagrams_ && datagram_count < kMaxDatagramsPerRead &&
            rejected_count < kMaxRejectedDatagramsPerRead);
   if (rejected_count == datagram_count) ++flood_event_count_;
+  if (webtransport_) webtransport_->read_routed_packets();
 }
 
 void Worker::read_ingest_datagrams() {
@@ -248,6 +258,12 @@ void Worker::update_flood_filter(Timestamp now) {
     for (const std::unique_ptr<Stream>& stream : streams_) {
       if (stream && stream->client_session_id)
         flood_filter_.add_client(stream->socket.get_peer_address(), *stream->client_session_id);
+    }
+  }
+  if (webtransport_) {
+    webtransport_->remove_idle_connections(now);
+    if (flood_filter_.is_active()) {
+      for (const auto& [address, key] : webtransport_->list_sources()) flood_filter_.add_client(address, key);
     }
   }
   flood_filter_.update_filter(shard_.count_rejected_datagrams(), now);
@@ -347,7 +363,7 @@ Worker::Stream* Worker::find_stream(StreamId stream_id) {
 Timestamp Worker::send_bursts(std::span<OutgoingBurst> bursts) {
   udp_batch_.clear();
   for (const auto& [burst, stream_id, accepted_count, has_send_error] : bursts) {
-    if (burst.route.is_tunnelled) continue;
+    if (burst.route.is_tunnelled || burst.route.quic_id != 0) continue;
     udp_batch_.push_back({burst.bytes, burst.segment_size, burst.route.address});
     udp_batch_.back().permits_segmentation = burst.permits_segmentation;
     if (!burst.permits_segmentation) log_lost_segmentation(burst.route.address);
@@ -355,8 +371,10 @@ Timestamp Worker::send_bursts(std::span<OutgoingBurst> bursts) {
     if (is_wildcard_bound_) udp_batch_.back().source = &find_stream(stream_id)->local_address;
   }
   udp_sender_.send_batch(udp_socket_.get(), udp_batch_);
+  if (webtransport_) webtransport_->send_bursts(bursts, udp_sender_, udp_socket_.get());
   auto udp_result = udp_batch_.begin();
   for (auto& [burst, stream_id, accepted_count, has_send_error] : bursts) {
+    if (burst.route.quic_id != 0) continue;
     has_send_error = !burst.route.is_tunnelled && udp_result->has_send_error;
     accepted_count = burst.route.is_tunnelled ? find_stream(stream_id)->socket.write_burst(burst, get_monotonic_time())
                                               : (udp_result++)->accepted_count;

@@ -11,6 +11,7 @@
 #include "gateway/stream_socket.h"
 #include "gateway/tcp_statistics.h"
 #include "gateway/wake_policy.h"
+#include "gateway/webtransport/webtransport_shard.h"
 #include "platform/io/epoll.h"
 #include "platform/io/event_counter.h"
 #include "platform/io/udp_socket.h"
@@ -23,9 +24,9 @@ class Worker final : private GatewayIo {
   /// The wake time of a worker that has work left. Any other time may be delayed by moderation.
   static constexpr Timestamp kNoWait{};
 
-  /// `tracer` may be null.
+  /// `tracer` and `quic_router` may be null.
   Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_socket, FileDescriptor ingest_socket,
-         std::unique_ptr<GatewayTracer> tracer);
+         std::unique_ptr<GatewayTracer> tracer, QuicRouter* quic_router = nullptr);
 
   // For one thread at a time.
 
@@ -68,6 +69,9 @@ class Worker final : private GatewayIo {
   }
   [[nodiscard]] SegmentCounts read_segment_counts(StreamId stream_id) override {
     return read_tcp_segment_counts(find_stream(stream_id)->socket.get_descriptor());
+  }
+  [[nodiscard]] QuicControlCounters take_quic_control(QuicId quic_id) override {
+    return webtransport_->take_quic_control(quic_id);
   }
   void expect_input(StreamId stream_id, std::size_t size) override {
     find_stream(stream_id)->socket.expect_input(size);
@@ -119,6 +123,7 @@ class Worker final : private GatewayIo {
   std::uint32_t udp_drop_count_ = 0;
   bool has_unread_datagrams_ = false;
   IngestSocket ingest_socket_;
+  std::optional<WebTransportShard> webtransport_;
 
   std::vector<std::unique_ptr<Stream>> streams_;  // By descriptor.
   std::uint32_t stream_serial_ = 0;

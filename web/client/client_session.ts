@@ -89,6 +89,7 @@ export class ClientSession {
         scheme,
         addresses,
         secret && copyData(secret),
+        options.useWebTransport ?? true,
       );
     } catch (error) {
       session.#worker.terminate();

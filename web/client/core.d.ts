@@ -7,13 +7,17 @@ export type Result<Value> = { value: Value; code?: undefined } | { code: ErrorCo
 // An array that the core passes is a view of its memory, valid until the method returns. No method may throw or call
 // the core.
 
-/** Carries the byte stream of each connection. */
+/** Carries the byte stream and the datagrams of each connection. */
 export interface Transport {
   /** `address` is HOST:PORT. */
   openStream(handle: number, address: string): void;
   writeStream(handle: number, bytes: Bytes): void;
   getUnsentSize(handle: number): number;
-  /** Sends the written bytes first. The stream has no further event. */
+  /** Called once the gateway has admitted the connection, so that a refused dial costs it no QUIC handshake. */
+  openDatagrams(handle: number): void;
+  /** Returns false if the stream must carry the datagram. */
+  sendDatagram(handle: number, bytes: Bytes): boolean;
+  /** Sends the written bytes first. The connection has no further event. */
   closeStream(handle: number): void;
 }
 
@@ -35,13 +39,14 @@ export interface CoreObserver {
   handleTokenExpiring(): void;
 }
 
-export interface StreamHandlers {
+export interface TransportHandlers {
   handleStreamOpened(handle: number): void;
   handleStreamBytes(handle: number, bytes: ArrayBuffer): void;
   handleStreamClosed(handle: number): void;
+  handleDatagram(handle: number, bytes: Bytes): void;
 }
 
-export interface CoreClient extends StreamHandlers {
+export interface CoreClient extends TransportHandlers {
   /** Must succeed before any other method is called. */
   openSession(token: string, addresses: string[], secret: Uint8Array | undefined): Result<void>;
   handleTimeout(): void;

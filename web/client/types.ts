@@ -56,6 +56,8 @@ export interface SessionStatistics {
   gatewayId: number;
   epoch: number;
   hasStandby: boolean;
+  /** Whether the WebSocket carries the datagrams, and not WebTransport. */
+  isTunnelled: boolean;
   /** The minimum to the gateway. */
   roundTripMs: number;
   /** With queues. */
@@ -106,6 +108,8 @@ export interface SessionOptions extends SessionHandlers {
   gateways: readonly string[];
   /** The broker's secret, of at least 16 bytes. A string stands for its UTF-8. */
   secret?: Uint8Array | string;
+  /** If false, the WebSocket carries everything. The default is true. */
+  useWebTransport?: boolean;
 }
 
 /** `channel_reset`: the other end restarted or was replaced, and the next call starts a new stream. */

@@ -1,10 +1,10 @@
 // Runs the C++ core of one session. The core measures the link by when bytes reach this thread, so nothing else runs on
 // it.
 
+import { BrowserTransport } from "./browser_transport.js";
 import loadCore, { type CoreClient, type CoreObserver, type Result } from "./core.js";
 import { CoreTimer } from "./core_timer.js";
 import { type Bytes, type SessionHandlers, VuoraError } from "./types.js";
-import { WebSocketTransport } from "./websocket_transport.js";
 import {
   getSharedTime,
   type HandlerName,
@@ -41,7 +41,7 @@ const observer: CoreObserver = {
 };
 
 let client: CoreClient;
-let transport: WebSocketTransport;
+let transport: BrowserTransport;
 let handleClose: (() => void) | undefined;
 const timer = new CoreTimer(() => finishEvent(client.handleTimeout()));
 
@@ -64,11 +64,12 @@ type MaybeAsync<Method extends (...parameters: never[]) => unknown> = (
 ) => ReturnType<Method> | Promise<ReturnType<Method>>;
 
 const methods: { [Name in MethodName]: MaybeAsync<WorkerMethods[Name]> } = {
-  async openSession(token, scheme, addresses, secret) {
-    transport = new WebSocketTransport(scheme, {
+  async openSession(token, scheme, addresses, secret, usesWebTransport) {
+    transport = new BrowserTransport(scheme, usesWebTransport && "WebTransport" in globalThis, {
       handleStreamOpened: (handle) => finishEvent(client.handleStreamOpened(handle)),
       handleStreamBytes: (handle, bytes) => finishEvent(client.handleStreamBytes(handle, bytes)),
       handleStreamClosed: (handle) => finishEvent(client.handleStreamClosed(handle)),
+      handleDatagram: (handle, bytes) => finishEvent(client.handleDatagram(handle, bytes)),
     });
     client = new (await loadCore()).CoreClient(transport, observer);
     finishEvent(unwrapResult(client.openSession(token, addresses, secret)));

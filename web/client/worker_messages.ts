@@ -3,7 +3,13 @@
 import type { Bytes, CameraTarget, ErrorCode, SessionHandlers, SessionStatistics, ViewerMessage } from "./types.js";
 
 export interface WorkerMethods {
-  openSession(token: string, scheme: string, addresses: string[], secret: Uint8Array | undefined): void;
+  openSession(
+    token: string,
+    scheme: string,
+    addresses: string[],
+    secret: Uint8Array | undefined,
+    usesWebTransport: boolean,
+  ): void;
   sendInput(data: Uint8Array): number;
   sendViewerMessage(message: ViewerMessage): number;
   /** `captureTimeMs` is on the clock of getSharedTime, here and below. */

@@ -128,6 +128,11 @@ class BrowserClient {
     io_.handle_stream_closed(*session_, static_cast<ConnectionHandle>(handle));
   }
 
+  void handle_datagram(double handle, std::string bytes) {
+    io_.handle_datagram(*session_, static_cast<ConnectionHandle>(handle),
+                        {reinterpret_cast<std::uint8_t*>(bytes.data()), bytes.size()});
+  }
+
   void handle_timeout() {
     if (session_->is_closed()) return;
     io_.report_stalled_dials(*session_);
@@ -237,6 +242,7 @@ class BrowserClient {
       result.set("gatewayId", statistics.gateway_id);
       result.set("epoch", statistics.epoch);
       result.set("hasStandby", statistics.has_standby);
+      result.set("isTunnelled", statistics.is_tunnelled);
       result.set("roundTripMs", to_milliseconds(statistics.round_trip));
       result.set("currentRoundTripMs", to_milliseconds(statistics.link.round_trip));
       result.set("bottleneck", std::string(get_enum_name(statistics.link.bottleneck)));
@@ -284,6 +290,7 @@ EMSCRIPTEN_BINDINGS(vuora) {
       .function("handleStreamOpened", &BrowserClient::handle_stream_opened)
       .function("handleStreamBytes", &BrowserClient::handle_stream_bytes)
       .function("handleStreamClosed", &BrowserClient::handle_stream_closed)
+      .function("handleDatagram", &BrowserClient::handle_datagram)
       .function("handleTimeout", &BrowserClient::handle_timeout)
       .function("finishEvent", &BrowserClient::finish_event)
       .function("isClosed", &BrowserClient::is_closed)

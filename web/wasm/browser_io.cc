@@ -86,6 +86,7 @@ void BrowserIo::finish_handshake(Endpoint& endpoint, Connection& connection) {
   connection.stall_time = kNever;
   connection.writer.emplace(secrets.stream.send);
   connection.reader.emplace(secrets.stream.receive, kMaxIncomingMessageSize, pool_);
+  transport_.call<void>("openDatagrams", connection.get_js_handle());
   endpoint.handle_connection_opened(connection.handle, secrets.datagram, get_browser_time());
 }
 
@@ -94,6 +95,12 @@ void BrowserIo::handle_stream_closed(Endpoint& endpoint, ConnectionHandle connec
     fail_connection(endpoint, *connection,
                     connection->reader ? ConnectionError::connection_closed : ConnectionError::unreachable);
   }
+}
+
+void BrowserIo::handle_datagram(Endpoint& endpoint, ConnectionHandle connection_handle, MutableByteView bytes) {
+  if (!connections_.contains(connection_handle)) return;
+  const Timestamp now = get_browser_time();
+  endpoint.handle_datagram(connection_handle, {.bytes = bytes, .route = {.quic_id = 1}, .arrival_time = now}, now);
 }
 
 void BrowserIo::fail_connection(Endpoint& endpoint, Connection& connection, ConnectionError error) {
@@ -167,9 +174,12 @@ std::size_t BrowserIo::get_unsent_size(ConnectionHandle connection_handle) const
   return connection ? transport_.call<std::size_t>("getUnsentSize", connection->get_js_handle()) : 0;
 }
 
-void BrowserIo::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool /*is_tunnelled*/) {
+void BrowserIo::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) {
   const auto connection = find_connection(connection_handle);
-  if (!connection || !connection->writer || get_unsent_size(connection_handle) >= kMaxUnsentSizeForDatagram) return;
+  if (!connection || !connection->writer) return;
+  if (!is_tunnelled && transport_.call<bool>("sendDatagram", connection->get_js_handle(), view_as_js_array(datagram)))
+    return;
+  if (get_unsent_size(connection_handle) >= kMaxUnsentSizeForDatagram) return;
   RecordWriter::write_datagram(datagram, connection->append_output(kRecordHeaderSize + datagram.size()));
 }
 

@@ -18,6 +18,7 @@ class BrowserIo final : public EndpointIo {
   void handle_stream_opened(Endpoint& endpoint, ConnectionHandle connection_handle);
   void handle_stream_bytes(Endpoint& endpoint, ConnectionHandle connection_handle, ByteView bytes);
   void handle_stream_closed(Endpoint& endpoint, ConnectionHandle connection_handle);
+  void handle_datagram(Endpoint& endpoint, ConnectionHandle connection_handle, MutableByteView bytes);
   /// Returns when report_stalled_dials is due.
   [[nodiscard]] Timestamp get_next_timeout() const;
   void report_stalled_dials(Endpoint& endpoint);
@@ -31,7 +32,7 @@ class BrowserIo final : public EndpointIo {
   void close_connection(ConnectionHandle connection_handle) override;
   void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
   [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;
-  /// Tunnels every datagram, as a native client does behind a proxy.
+  /// Without WebTransport it tunnels every datagram, as a native client does behind a proxy.
   void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
 
  private:

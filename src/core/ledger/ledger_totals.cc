@@ -111,6 +111,15 @@ void derive_states(const GatewayCopy& gateway, const ClientRecord& client, Ledge
   totals.incomplete_record_count = !is_open && totals.sent != sent_limit ? 1 : 0;
 }
 
+void add_quic_control(const QuicControlCounters& counters, LedgerTotals& totals) {
+  const Traffic sent = clamp_to_subset(counters.sent, kMaxTraffic);
+  const Traffic delivered = clamp_to_subset(counters.delivered, sent);
+  totals.sent += sent;
+  totals.sent_by_kind[TrafficKind::message] += sent;
+  totals.delivered += delivered;
+  (totals.open_record_count > 0 ? totals.in_flight : totals.dropped[DropCause::unknown]) += sent - delivered;
+}
+
 AudioTotals derive_audio(const AudioCounters& audio) {
   return {clamp_counter(audio.received_count), clamp_counter(audio.repaired_count), clamp_counter(audio.lost_count)};
 }
@@ -161,6 +170,7 @@ LedgerTotals derive_totals(const LedgerEntry& entry) {
   LedgerTotals totals;
   derive_states(gateway, client, totals);
   derive_kinds(gateway.record.transport, totals);
+  if (const auto& quic_control = gateway.record.quic_control.value) add_quic_control(*quic_control, totals);
   totals.upstream_channels = clamp_to_subset(gateway.record.upstream_channels.value, kMaxTraffic);
   derive_quality(gateway.record, client, totals);
   const bool has_ended_epoch =

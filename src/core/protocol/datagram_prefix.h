@@ -19,6 +19,12 @@ inline constexpr std::size_t kMaxDatagramSize = 1'472;
 /// Holds any one message. Nearly every path carries it, and on the others a large message travels in parts.
 inline constexpr std::size_t kBaseDatagramSize = 1'200;
 
+/// A QUIC packet that carries one datagram is padded to this many bytes more, so that both ends know its wire size.
+/// QUIC needs 22 or 23 and the browser's connection id. The rest holds an ACK frame.
+inline constexpr std::size_t kQuicOverhead = 40;
+/// The longest that a browser's packet waits for a datagram to carry its acknowledgment.
+inline constexpr Duration kMaxQuicAckDelay = 40ms;
+
 /// Limits of one segmented (GSO) send.
 inline constexpr std::size_t kMaxBurstSize = 65'000;
 inline constexpr std::size_t kMaxBurstDatagramCount = 64;

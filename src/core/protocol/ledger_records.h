@@ -107,6 +107,15 @@ struct TransportCounters {
   bool operator==(const TransportCounters&) const = default;
 };
 
+/// The packets that QUIC has sent for itself, mostly its handshake. They have no sequence number, so no counter of
+/// TransportCounters includes them.
+struct QuicControlCounters {
+  Traffic sent;
+  Traffic delivered;  // The browser's QUIC stack acknowledged it.
+
+  bool operator==(const QuicControlCounters&) const = default;
+};
+
 struct GatewayRecord {
   ConnectionIdentity identity;
   std::uint64_t version = 0;
@@ -117,6 +126,7 @@ struct GatewayRecord {
   AddedField<3, Traffic> upstream_channels;  // Channel data forwarded to the desktop. It is not part of `sent`.
   AddedField<4, std::optional<CloseReason>> close_reason;
   AddedField<4, bool> is_observer;  // Its epochs are not the session's start and moves.
+  AddedField<4, std::optional<QuicControlCounters>> quic_control;
 
   bool operator==(const GatewayRecord&) const = default;
 };

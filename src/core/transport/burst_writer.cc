@@ -50,7 +50,7 @@ PathDemand BurstWriter::get_demand(WireBytes max_burst_size) const {
   if (!sources_.status.is_validated || !burst) return demand;
 
   // Other bursts count only when no frame waits, so that they do not make a small frame look large to the scheduler.
-  burst->ip_version = sources_.status.route.address.ip_version;
+  burst->set_route(sources_.status.route);
   if (demand.bulk_size == WireBytes{}) demand.bulk_size = burst->get_traffic().wire_bytes;
   demand.is_background = (burst->kind == BurstKind::bulk_messages && !sources_.queue.is_bulk_message_due()) ||
                          (burst->kind == BurstKind::capacity_probe && sources_.status.is_measured);
@@ -80,10 +80,11 @@ std::optional<SentBurst> BurstWriter::plan_bulk_burst(WireBytes max_size, Timest
   if (burst->kind == BurstKind::bulk_messages) {
     max_size = std::min(max_size, sources_.status.drain_rate * kBackgroundBurstDuration);
   }
-  const WireBytes wire_size = compute_wire_size(burst->datagram_size, sources_.status.route.address.ip_version);
+  const WireBytes wire_size = sources_.status.route.compute_wire_size(burst->datagram_size);
+  const std::size_t packet_size = burst->datagram_size + sources_.status.route.get_framing_size();
   const std::size_t permitted_count = std::max<std::int64_t>(std::min(path_limit, max_size).count / wire_size.count, 1);
   burst->datagram_count = static_cast<std::uint16_t>(std::min<std::size_t>(
-      {burst->datagram_count, permitted_count, kMaxBurstDatagramCount, kMaxBurstSize / burst->datagram_size}));
+      {burst->datagram_count, permitted_count, kMaxBurstDatagramCount, kMaxBurstSize / packet_size}));
   if (burst->kind == BurstKind::fragments) burst->type = select_fragment_type();
   return burst;
 }
@@ -113,7 +114,7 @@ Burst BurstWriter::write_burst(TrafficClass traffic_class, WireBytes max_size, M
   plan->train_id = written_burst_.train_id + (starts_train(*plan, now) ? 1 : 0);
   plan->first_sequence = sent_before.datagram_count;
   plan->send_time = now;
-  plan->ip_version = route.address.ip_version;
+  plan->set_route(route);
   written_burst_ = *plan;
   if (plan->has_fragments()) {
     sources_.codec.seal_fragments(*plan, sent_before, sources_.frames.get_frame(plan->frame_serial), output);

@@ -18,7 +18,7 @@ GatewayHeader GatewayDatagramCodec::build_header(const SentBurst& burst, Traffic
 void GatewayDatagramCodec::seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame,
                                           MutableByteView output) {
   constexpr std::size_t kHeaderSize = sizeof(GatewayHeader) + sizeof(FragmentHeader);
-  const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
+  const Traffic datagram_traffic{1, burst.get_datagram_wire_size()};
   for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
     const std::size_t index = burst.first_fragment_index + offset;
     const GatewayHeader header = build_header(burst, sent_before);
@@ -33,7 +33,7 @@ void GatewayDatagramCodec::seal_fragments(const SentBurst& burst, Traffic sent_b
 
 void GatewayDatagramCodec::seal_control_burst(const SentBurst& burst, Traffic sent_before, ByteView payloads,
                                               MutableByteView output) {
-  const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
+  const Traffic datagram_traffic{1, burst.get_datagram_wire_size()};
   for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
     const std::size_t size = burst.datagram_size - kControlOverhead;
     const ByteView payload = payloads.subspan(payloads.size() == size ? 0 : offset * size, size);

@@ -21,9 +21,13 @@ constexpr int kLastingLossReportCount = 3;
 
 }  // namespace
 
-void MtuDiscovery::start_search(std::size_t initial_size, IpVersion ip_version) {
+void MtuDiscovery::start_search(std::size_t initial_size, const Route& route) {
+  restart_search(initial_size, 8 + (route.address.ip_version == IpVersion::v4 ? 20 : 40) + route.get_framing_size());
+}
+
+void MtuDiscovery::restart_search(std::size_t initial_size, std::uint8_t header_size) {
   *this = {};
-  ip_version_ = ip_version;
+  header_size_ = header_size;
   datagram_size_ =
       static_cast<std::uint16_t>(std::clamp<std::size_t>(initial_size, kMinDatagramSize, get_candidate_size(0)));
   pending_mask_ = find_larger_candidates() & 1U;
@@ -39,7 +43,7 @@ void MtuDiscovery::repeat_search(Timestamp now) {
 }
 
 std::uint16_t MtuDiscovery::get_candidate_size(std::size_t candidate_index) const {
-  return static_cast<std::uint16_t>(kCandidateMtus.at(candidate_index) - 8 - (ip_version_ == IpVersion::v4 ? 20 : 40));
+  return static_cast<std::uint16_t>(kCandidateMtus.at(candidate_index) - header_size_);
 }
 
 unsigned MtuDiscovery::find_larger_candidates() const {
@@ -74,7 +78,7 @@ void MtuDiscovery::finish_report() {
   if (!std::exchange(losses_.is_in_current_report, false)) return;
   const bool is_lasting = ++losses_.report_count >= kLastingLossReportCount && losses_.duration >= kLastingLossDuration;
   if (is_lasting || (!losses_.has_queue && ++losses_.queueless_report_count == kBlackHoleReportCount)) {
-    start_search(kMinDatagramSize, ip_version_);
+    restart_search(kMinDatagramSize, header_size_);
   }
 }
 

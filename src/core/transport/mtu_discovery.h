@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/protocol/datagram_prefix.h"
+#include "core/transport/datagram_arrival.h"
 
 namespace vuora {
 
@@ -9,7 +9,7 @@ namespace vuora {
 class MtuDiscovery {
  public:
   /// Uses `initial_size`, limited to the valid range, until the search finds a larger size.
-  void start_search(std::size_t initial_size, IpVersion ip_version);
+  void start_search(std::size_t initial_size, const Route& route);
   /// Searches again if that is due. Call for each frame that a larger size would carry in fewer datagrams.
   void repeat_search(Timestamp now);
 
@@ -40,12 +40,13 @@ class MtuDiscovery {
     Duration duration{};
   };
 
+  void restart_search(std::size_t initial_size, std::uint8_t header_size);
   [[nodiscard]] std::uint16_t get_candidate_size(std::size_t candidate_index) const;
   /// Returns a bit for each candidate above the current size. The lowest bit is the largest candidate.
   [[nodiscard]] unsigned find_larger_candidates() const;
 
   std::uint16_t datagram_size_ = kMinDatagramSize;
-  IpVersion ip_version_ = IpVersion::v4;
+  std::uint8_t header_size_ = 28;  // The part of the MTU that is not the datagram's.
   std::uint8_t repeat_count_ = 0;
   unsigned pending_mask_ = 0;
   LargeLosses losses_;

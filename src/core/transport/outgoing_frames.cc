@@ -144,14 +144,14 @@ void OutgoingFrames::repeat_last_fragment(const SentBurst& burst) {
 
 Traffic OutgoingFrames::compute_traffic(const OutgoingFrame& frame, std::size_t fragment_count) const {
   const auto count = static_cast<std::int64_t>(fragment_count);
-  return {count, compute_wire_size(frame.get_datagram_size(), path_.route.address.ip_version) * count};
+  return {count, path_.route.compute_wire_size(frame.get_datagram_size()) * count};
 }
 
 RepairConditions OutgoingFrames::get_repair_conditions(Timestamp send_deadline, Timestamp now) const {
   return {.available_rate = path_.sustainable_rate,
           .round_trip = path_.smoothed_round_trip,
           .time_left = send_deadline - now,
-          .fragment_overhead = compute_wire_size(kFragmentOverhead, path_.route.address.ip_version),
+          .fragment_overhead = path_.route.compute_wire_size(kFragmentOverhead),
           .drain_rate = path_.drain_rate};
 }
 

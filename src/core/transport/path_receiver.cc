@@ -104,9 +104,10 @@ std::optional<std::int64_t> PathReceiver::record_datagram(const GatewayHeader& h
   // A tunnelled datagram has the counter's value when it was read, which a queued UDP datagram's may predate.
   const bool follows_overflow = static_cast<std::int32_t>(arrival.socket_drop_count - socket_drop_count_) > 0;
   if (follows_overflow) socket_drop_count_ = arrival.socket_drop_count;
+  const std::size_t packet_size = arrival.bytes.size() + arrival.route.get_framing_size();
   const ReceivedDatagram datagram{.sent_before = {expand_counter(header.sequence, covered.datagram_count),
                                                   {expand_counter(header.wire_offset, covered.wire_bytes.count)}},
-                                  .wire_size = compute_wire_size(arrival.bytes.size(), header.get_ip_version()),
+                                  .wire_size = compute_wire_size(packet_size, header.get_ip_version()),
                                   .arrival_time = arrival.arrival_time,
                                   .follows_overflow = follows_overflow,
                                   .is_tunnelled = arrival.route.is_tunnelled};

@@ -46,7 +46,7 @@ PathSender::PathSender(const TransportConfig& config, SessionId session_id, cons
 void PathSender::activate_path(const PathEstimate& carried, Timestamp now) {
   is_active_ = true;
   queue_.push_probes(controller_->activate_path(carried, now), now);
-  mtu_.start_search(carried.max_datagram_size, status_.route.address.ip_version);
+  mtu_.start_search(carried.max_datagram_size, status_.route);
   frames_.get_repair_policy().get_loss_model().seed_loss_rate(carried.loss_per_million / 1e6);
   update_status();
   frames_.reset_peak_pacing_rate(now);
@@ -73,6 +73,8 @@ std::optional<ByteView> PathSender::handle_datagram(const DatagramArrival& arriv
   if ((datagram->is_newest || is_tunnel_trial) && (!status_.is_validated || arrival.route != status_.route)) {
     validator_.handle_candidate(arrival.route, arrival.bytes.size(), now);
   }
+  if (arrival.route.quic_id != 0 && arrival.route == status_.route)
+    quic_ack_time_ = std::min(quic_ack_time_, arrival.arrival_time + kMaxQuicAckDelay);
   if (datagram->type == DatagramType::client_messages) return datagram->payload;
 
   Decoder decoder(datagram->payload);
@@ -164,10 +166,11 @@ void PathSender::handle_loss(const SentBurst& datagram, DropCause cause) {
 bool PathSender::is_replaced(const SentBurst& datagram) const { return frames_.is_replaced(datagram); }
 
 void PathSender::switch_route(const Route& route, Timestamp now) {
-  const bool is_port_change =
-      route.address.ip == status_.route.address.ip && route.is_tunnelled == status_.route.is_tunnelled;
+  const bool is_port_change = route.address.ip == status_.route.address.ip &&
+                              route.is_tunnelled == status_.route.is_tunnelled &&
+                              route.get_framing_size() == status_.route.get_framing_size();
   if (is_active_ && !is_port_change) {
-    mtu_.start_search(kMinDatagramSize, route.address.ip_version);
+    mtu_.start_search(kMinDatagramSize, route);
     controller_->forget_congestion();
   }
   status_.route = route;
@@ -184,7 +187,7 @@ void PathSender::update_status() {
   const RateDecision& decision = controller_->get_decision();
   RepairPolicy& repair = frames_.get_repair_policy();
   const std::uint16_t datagram_size = mtu_.get_datagram_size();
-  const WireBytes wire_size = compute_wire_size(datagram_size, status_.route.address.ip_version);
+  const WireBytes wire_size = status_.route.compute_wire_size(datagram_size);
   status_.min_round_trip = round_trip_.get_minimum();
   status_.smoothed_round_trip = round_trip_.get_smoothed();
   status_.retransmission_timeout = round_trip_.get_upper_bound() + kMaxFeedbackDelay;
@@ -238,6 +241,7 @@ void PathSender::commit_burst(std::size_t accepted_count, bool has_send_error, T
   SentBurst burst = writer_.commit_burst(accepted_count, has_send_error, return_time);
   burst.is_segmented = accepted_count > 1 && segmentation_.permits_segmentation() && !status_.route.is_tunnelled;
   if (accepted_count > 0) {
+    quic_ack_time_ = kNever;
     history_.record_burst(burst);
     tail_timer_.record_burst(burst);
     if (burst.has_fragments()) last_fragment_time_ = return_time;
@@ -259,8 +263,7 @@ void PathSender::start_frame(Frame frame, WireRate uplink_share, Timestamp now) 
   constexpr std::size_t kFrameOverhead = 20 + kSealOverhead;
   const std::size_t fragment_size = mtu_.get_datagram_size() - kFragmentOverhead;
   const std::size_t unused_size = fragment_size - 1 - ((frame.body.size() - 1) % fragment_size);
-  const auto header_size =
-      static_cast<std::size_t>(compute_wire_size(kFragmentOverhead, status_.route.address.ip_version).count);
+  const auto header_size = static_cast<std::size_t>(status_.route.compute_wire_size(kFragmentOverhead).count);
   overhead_rate_.add_bytes({static_cast<std::int64_t>(kFrameOverhead + (header_size * unused_size / fragment_size))},
                            now);
   if (frame.body.size() > fragment_size) mtu_.repeat_search(now);
@@ -287,8 +290,7 @@ Traffic PathSender::compute_frame_traffic(std::size_t size) const {
   if (size == 0) return {};
   const FragmentLayout layout(size, mtu_.get_datagram_size() - kFragmentOverhead);
   const auto count = static_cast<std::int64_t>(layout.get_data_count());
-  return {count,
-          compute_wire_size(layout.get_fragment_size() + kFragmentOverhead, status_.route.address.ip_version) * count};
+  return {count, status_.route.compute_wire_size(layout.get_fragment_size() + kFragmentOverhead) * count};
 }
 
 WireBytes PathSender::estimate_frame_size(std::size_t size) const {
@@ -299,7 +301,7 @@ WireBytes PathSender::estimate_frame_size(std::size_t size) const {
 }
 
 Traffic PathSender::compute_message_traffic(std::size_t size) const {
-  return {1, compute_wire_size(size + kControlOverhead, status_.route.address.ip_version)};
+  return {1, status_.route.compute_wire_size(size + kControlOverhead)};
 }
 
 // Timers.
@@ -317,6 +319,10 @@ bool PathSender::is_stalled(Timestamp now) const {
 void PathSender::handle_timeout(Timestamp now) {
   expire_frames(now);
   if (now >= tail_timer_.get_expiry_time()) handle_tail_timeout(now);
+  if (now >= quic_ack_time_) {
+    quic_ack_time_ = kNever;
+    queue_.push_message({});
+  }
 }
 
 void PathSender::expire_frames(Timestamp now) {

@@ -90,7 +90,7 @@ class PathSender final : private SentHistory::Listener {
   void commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time);
 
   [[nodiscard]] Timestamp get_next_timeout() const {
-    return std::min(frames_.get_earliest_deadline(), tail_timer_.get_expiry_time());
+    return std::min({frames_.get_earliest_deadline(), tail_timer_.get_expiry_time(), quic_ack_time_});
   }
   void handle_timeout(Timestamp now);
 
@@ -122,6 +122,7 @@ class PathSender final : private SentHistory::Listener {
   std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
   RateMeter overhead_rate_;                // Of messages and partly filled datagrams, which no encoder can reduce.
   Timestamp last_fragment_time_ = Timestamp::min();
+  Timestamp quic_ack_time_ = kNever;  // When an empty datagram must carry QUIC's acknowledgments.
   bool is_active_ = false;
   bool has_oversized_loss_ = false;  // In the current report.
   GatewayDatagramCodec codec_;

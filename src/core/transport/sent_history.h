@@ -6,6 +6,7 @@
 
 #include "core/congestion/congestion_controller.h"
 #include "core/repair/loss_model.h"
+#include "core/transport/datagram_arrival.h"
 #include "core/transport/feedback.h"
 
 namespace vuora {
@@ -34,15 +35,22 @@ struct SentBurst {
   BurstKind kind = BurstKind::ping;
   IpVersion ip_version = IpVersion::v4;
   DatagramType type = DatagramType::probe;
-  bool is_segmented = false;  // The kernel took several datagrams as one.
+  bool is_segmented = false;      // The kernel took several datagrams as one.
+  std::uint8_t framing_size = 0;  // Of its route.
+
+  void set_route(const Route& route) {
+    ip_version = route.address.ip_version;
+    framing_size = route.get_framing_size();
+  }
 
   [[nodiscard]] bool has_fragments() const { return kind == BurstKind::fragments || kind == BurstKind::repairs; }
   [[nodiscard]] bool is_urgent() const { return !elicits_feedback() || kind == BurstKind::ping; }
   [[nodiscard]] bool elicits_feedback() const { return kind != BurstKind::messages && kind != BurstKind::challenge; }
   [[nodiscard]] std::int64_t get_end_sequence() const { return first_sequence + datagram_count; }
-  [[nodiscard]] Traffic get_traffic() const {
-    return {datagram_count, compute_wire_size(datagram_size, ip_version) * datagram_count};
+  [[nodiscard]] WireBytes get_datagram_wire_size() const {
+    return compute_wire_size(datagram_size + framing_size, ip_version);
   }
+  [[nodiscard]] Traffic get_traffic() const { return {datagram_count, get_datagram_wire_size() * datagram_count}; }
 
   /// Returns the datagrams from `sequence` up to but excluding `end_sequence`.
   [[nodiscard]] SentBurst get_slice(std::int64_t sequence, std::int64_t end_sequence) const {

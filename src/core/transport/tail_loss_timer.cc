@@ -37,7 +37,7 @@ void TailLossTimer::arm_timer(Duration client_idle_time, Timestamp now) {
     tail_timeout_ = pause_timeout_ = kNever;
     return;
   }
-  const Duration slack = compute_report_slack(compute_wire_size(oldest->datagram_size, oldest->ip_version));
+  const Duration slack = compute_report_slack(oldest->get_datagram_wire_size());
   // The datagram arrives after its own trip, or after the last one reported if it is queued behind that one. A report
   // from after that time which lacks it shows its loss.
   const Timestamp due_time = std::max(oldest->return_time + round_trip_.get_smoothed(), now - client_idle_time) + slack;

@@ -196,7 +196,9 @@ Json describe_connection(const GatewaySnapshot& snapshot, SessionId session_id) 
               {"client_attached", session->is_client_attached},
               {"client_silent", session->is_client_silent},
               {"has_standby", session->has_standby},
-              {"transport", path.route.is_tunnelled ? "tcp" : "udp"},
+              {"transport", path.route.is_tunnelled   ? "tcp"
+                            : path.route.quic_id != 0 ? "quic"
+                                                      : "udp"},
               {"round_trip_ms", to_milliseconds(path.smoothed_round_trip)},
               {"link_queue_ms", to_milliseconds(path.queue_delay)},
               {"link_loss_percent", path.estimate.loss_per_million / 1e4},

@@ -75,6 +75,15 @@ ReceivedSegments parse_message(mmsghdr& message, const ClockPair<WallTime>& cloc
       result.arrival_time = convert_kernel_time(read_control_value<timespec>(control), clocks);
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
       result.drop_count = read_control_value<std::uint32_t>(control);
+    } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
+      const in_addr address = read_control_value<in_pktinfo>(control).ipi_addr;
+      std::memcpy(result.destination.ip.data(), &address, sizeof(address));
+    } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
+      const sockaddr_in6 address{.sin6_family = AF_INET6,
+                                 .sin6_addr = read_control_value<in6_pktinfo>(control).ipi6_addr};
+      sockaddr_storage storage{};
+      std::memcpy(&storage, &address, sizeof(address));
+      result.destination = decode_sockaddr(storage);
     }
   }
   return result;
@@ -95,6 +104,9 @@ void configure_udp_socket(int socket, IpVersion ip_version, const UdpSocketOptio
   if (ip_version == IpVersion::v6) {
     set_socket_option(socket, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
     set_socket_option<int>(socket, IPPROTO_IPV6, IPV6_RECVERR, options.report_errors);
+    set_socket_option<int>(socket, IPPROTO_IPV6, IPV6_RECVPKTINFO, options.report_destination);
+  } else {
+    set_socket_option<int>(socket, IPPROTO_IP, IP_PKTINFO, options.report_destination);
   }
 }
 

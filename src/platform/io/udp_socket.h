@@ -22,6 +22,8 @@ struct UdpSocketOptions {
   bool reuse_port = false;
   /// Makes a local queue drop fail the send call. ICMP errors then raise POLLERR until drain_error_queue reads them.
   bool report_errors = false;
+  /// Sets ReceivedSegments::destination. There is then no room for GRO's segment size.
+  bool report_destination = false;
 };
 
 struct SocketBufferSizes {
@@ -59,6 +61,7 @@ struct ReceivedSegments {
   SocketAddress source;
   Timestamp arrival_time;        // The kernel's timestamp, on the monotonic clock.
   std::uint32_t drop_count = 0;  // Cumulative for the socket. A dropped GRO batch counts once.
+  SocketAddress destination;     // Without a port. See UdpSocketOptions::report_destination.
 
   [[nodiscard]] std::size_t get_datagram_count() const { return count_segments(bytes.size(), segment_size); }
   [[nodiscard]] MutableByteView get_datagram(std::size_t index) const {

@@ -45,6 +45,7 @@ UpgradeAnswer answer_upgrade_request(ByteView input) {
   }
   return {.request_size = size,
           .is_accepted = true,
+          .requests_greeting = request.target() == "/webtransport",
           .response = fmt::format("HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
                                   "Sec-WebSocket-Accept: {}\r\n\r\n",
                                   compute_accept_value(key))};

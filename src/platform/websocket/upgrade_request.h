@@ -12,6 +12,7 @@ inline constexpr std::size_t kMaxUpgradeRequestSize = 16'384;
 struct UpgradeAnswer {
   std::size_t request_size = 0;
   bool is_accepted = false;
+  bool requests_greeting = false;
   std::string response;
 };
 

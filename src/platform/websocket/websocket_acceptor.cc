@@ -11,7 +11,7 @@
 #include "core/protocol/client_hello.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
-#include "platform/io/handshake_eviction_order.h"
+#include "platform/io/handshake_turns.h"
 #include "platform/io/process_settings.h"
 #include "platform/websocket/websocket_layer.h"
 
@@ -21,14 +21,6 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr std::uint8_t kTlsHandshakeContentType = 22;
-/// After an idle period, handshakes may use the whole thread until they have spent this period's budget.
-constexpr Duration kCpuBudgetDepth = 500ms;
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
-}
 
 struct PendingUpgrade {
   PendingUpgrade(asio::io_context& context, Duration timeout) : socket(context), timer(context, timeout) {}
@@ -44,8 +36,10 @@ struct PendingUpgrade {
 
 class WebSocketAcceptor::Loop {
  public:
-  Loop(CertificateFiles certificate_files, ConnectionHandler handle_connection, WebSocketLimits limits)
+  Loop(CertificateFiles certificate_files, ConnectionHandler handle_connection, WebSocketLimits limits,
+       GreetingSource get_greeting)
       : certificate_(std::move(certificate_files)),
+        get_greeting_(std::move(get_greeting)),
         handle_connection_(std::move(handle_connection)),
         limits_(limits),
         thread_([this] {
@@ -85,8 +79,6 @@ class WebSocketAcceptor::Loop {
   }
 
  private:
-  static constexpr std::uint64_t kMaxId = std::numeric_limits<std::uint64_t>::max();
-
   [[nodiscard]] static bool is_tls(ByteView first_bytes) {
     return !first_bytes.empty() && first_bytes.front() == kTlsHandshakeContentType;
   }
@@ -108,7 +100,7 @@ class WebSocketAcceptor::Loop {
   std::size_t erase_upgrade(std::uint64_t id) {
     const auto entry = pending_.find(id);
     if (entry == pending_.end()) return 0;
-    ready_upgrades_.erase({get_unverified_source(entry->second.peer_address), id});
+    turns_.erase_handshake(get_unverified_source(entry->second.peer_address), id);
     eviction_order_.erase_handshake(id);
     pending_.erase(entry);
     return 1;
@@ -117,13 +109,13 @@ class WebSocketAcceptor::Loop {
   void request_turn(std::uint64_t id) {
     const auto entry = pending_.find(id);
     if (entry == pending_.end()) return;
-    ready_upgrades_.emplace(get_unverified_source(entry->second.peer_address), id);
+    turns_.add_handshake(get_unverified_source(entry->second.peer_address), id);
     schedule_turn();
   }
 
   void schedule_turn() {
-    if (ready_upgrades_.empty() || std::exchange(is_turn_scheduled_, true)) return;
-    turn_timer_.expires_after(budget_time_ - get_monotonic_time());
+    if (turns_.is_empty() || std::exchange(is_turn_scheduled_, true)) return;
+    turn_timer_.expires_after(budget_.get_ready_time() - get_monotonic_time());
     turn_timer_.async_wait([this](auto /*error*/) {
       run_turn();
       is_turn_scheduled_ = false;
@@ -131,24 +123,20 @@ class WebSocketAcceptor::Loop {
     });
   }
 
-  /// Serves the oldest ready upgrade of the next source.
   void run_turn() {
-    if (ready_upgrades_.empty()) return;
-    const auto next = ready_upgrades_.upper_bound({served_source_, kMaxId});
-    const auto [source, id] =
-        ready_upgrades_.extract(next != ready_upgrades_.end() ? next : ready_upgrades_.begin()).value();
-    served_source_ = source;
+    if (turns_.is_empty()) return;
+    const std::uint64_t id = turns_.take_turn();
     const Duration start_time = get_thread_cpu_time();
     advance_upgrade(id, pending_.at(id));
-    budget_time_ = std::max(budget_time_, get_monotonic_time() - kCpuBudgetDepth) +
-                   from_seconds(to_seconds(get_thread_cpu_time() - start_time) / limits_.max_cpu_fraction);
+    budget_.charge_time(get_thread_cpu_time() - start_time, get_monotonic_time());
   }
 
   void advance_upgrade(std::uint64_t id, PendingUpgrade& upgrade) {
     if (!upgrade.layer) {
       const ByteVector bytes = std::move(upgrade.first_bytes);
-      upgrade.layer = std::make_unique<WebSocketLayer>(
-          upgrade.socket.native_handle(), is_tls(bytes) ? certificate_.refresh_context().get() : nullptr, bytes);
+      upgrade.layer = std::make_unique<WebSocketLayer>(upgrade.socket.native_handle(),
+                                                       is_tls(bytes) ? certificate_.refresh_context().get() : nullptr,
+                                                       bytes, get_greeting_);
     }
     upgrade.layer->advance_handshake();
     if (upgrade.layer->get_state() == WebSocketState::handshake) {
@@ -165,15 +153,15 @@ class WebSocketAcceptor::Loop {
   }
 
   ServerCertificate certificate_;
+  GreetingSource get_greeting_;
   ConnectionHandler handle_connection_;
   WebSocketLimits limits_;
   asio::io_context context_{1};
   asio::steady_timer turn_timer_{context_};
   std::map<std::uint64_t, PendingUpgrade> pending_;
-  std::set<std::pair<HandshakeSource, std::uint64_t>> ready_upgrades_;
+  HandshakeTurns turns_;
   HandshakeEvictionOrder eviction_order_;
-  HandshakeSource served_source_;
-  Timestamp budget_time_;  // When the CPU budget permits the next turn.
+  CpuBudget budget_{limits_.max_cpu_fraction};
   bool is_turn_scheduled_ = false;
   std::uint64_t next_id_ = 0;
   std::atomic<std::size_t> posted_count_ = 0;
@@ -184,8 +172,9 @@ class WebSocketAcceptor::Loop {
 };
 
 WebSocketAcceptor::WebSocketAcceptor(CertificateFiles certificate_files, ConnectionHandler handle_connection,
-                                     WebSocketLimits limits)
-    : loop_(std::make_unique<Loop>(std::move(certificate_files), std::move(handle_connection), limits)) {}
+                                     WebSocketLimits limits, GreetingSource get_greeting)
+    : loop_(std::make_unique<Loop>(std::move(certificate_files), std::move(handle_connection), limits,
+                                   std::move(get_greeting))) {}
 
 WebSocketAcceptor::~WebSocketAcceptor() = default;
 

@@ -6,6 +6,7 @@
 #include "platform/http/server_certificate.h"
 #include "platform/io/stream_layer.h"
 #include "platform/io/tls_acceptor.h"
+#include "platform/websocket/websocket_connection.h"
 
 namespace vuora {
 
@@ -28,7 +29,7 @@ class WebSocketAcceptor {
 
   /// Without certificate files, it refuses TLS. Throws InputError if a file is invalid.
   WebSocketAcceptor(CertificateFiles certificate_files, ConnectionHandler handle_connection,
-                    WebSocketLimits limits = {});
+                    WebSocketLimits limits = {}, GreetingSource get_greeting = nullptr);
   ~WebSocketAcceptor();
 
   /// Returns whether a connection that starts with `first_bytes` may be a browser's. Only a loopback peer may omit TLS.

@@ -9,7 +9,8 @@
 
 namespace vuora {
 
-WebSocketConnection::WebSocketConnection(SSL_CTX* tls_context) : ssl_(nullptr, SSL_free) {
+WebSocketConnection::WebSocketConnection(SSL_CTX* tls_context, GreetingSource get_greeting)
+    : ssl_(nullptr, SSL_free), get_greeting_(std::move(get_greeting)) {
   if (tls_context == nullptr) return;
   ssl_.reset(SSL_new(tls_context));
   if (ssl_) SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -68,6 +69,8 @@ void WebSocketConnection::handle_request_bytes(ByteView bytes) {
   const UpgradeAnswer answer = answer_upgrade_request(request);
   write_plaintext(view_as_bytes(answer.response));
   state_ = answer.is_accepted ? WebSocketState::open : WebSocketState::closed;
+  if (answer.requests_greeting && get_greeting_)
+    write_frame(WebSocketOpcode::text, std::array{view_as_bytes(get_greeting_())});
   if (answer.is_accepted) handle_plaintext(ByteView(request).subspan(answer.request_size));
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <string>
 
 #include "platform/websocket/websocket_frames.h"
 
@@ -11,6 +13,9 @@ namespace vuora {
 
 enum class WebSocketState : std::uint8_t { handshake, open, closed };
 
+/// Returns the text message that precedes all others if the request's target is `/webtransport`.
+using GreetingSource = std::function<std::string()>;
+
 /// The server's side of a WebSocket: the optional TLS, the HTTP upgrade and the frames. Sans-I/O.
 class WebSocketConnection {
  public:
@@ -18,7 +23,7 @@ class WebSocketConnection {
   static constexpr std::size_t kMaxPayloadSize = 16'384 - kMaxServerFrameHeaderSize;
 
   /// A null `tls_context` selects WebSocket without TLS.
-  explicit WebSocketConnection(ssl_ctx_st* tls_context);
+  explicit WebSocketConnection(ssl_ctx_st* tls_context, GreetingSource get_greeting = nullptr);
 
   /// `closed` means that no more payload arrives. The output may still hold an answer.
   [[nodiscard]] WebSocketState get_state() const { return state_; }
@@ -44,6 +49,7 @@ class WebSocketConnection {
   void collect_tls_output();
 
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
+  GreetingSource get_greeting_;
   WebSocketState state_ = WebSocketState::handshake;
   WebSocketDecoder decoder_;
   ByteVector request_;

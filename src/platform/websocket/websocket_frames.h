@@ -11,7 +11,7 @@
 
 namespace vuora {
 
-enum class WebSocketOpcode : std::uint8_t { continuation = 0, binary = 2, close = 8, ping = 9, pong = 10 };
+enum class WebSocketOpcode : std::uint8_t { continuation = 0, text = 1, binary = 2, close = 8, ping = 9, pong = 10 };
 
 /// The header of a server's frame of up to 65,535 bytes.
 inline constexpr std::size_t kMaxServerFrameHeaderSize = 4;

@@ -10,8 +10,8 @@ constexpr std::size_t kSocketReadSize = 16'384;
 
 }  // namespace
 
-WebSocketLayer::WebSocketLayer(int socket, ssl_ctx_st* tls_context, ByteView first_bytes)
-    : socket_(socket), connection_(tls_context) {
+WebSocketLayer::WebSocketLayer(int socket, ssl_ctx_st* tls_context, ByteView first_bytes, GreetingSource get_greeting)
+    : socket_(socket), connection_(tls_context, std::move(get_greeting)) {
   connection_.handle_input(first_bytes);
 }
 

@@ -9,7 +9,7 @@ namespace vuora {
 class WebSocketLayer final : public StreamLayer {
  public:
   /// `first_bytes` were already read from `socket`. A null `tls_context` selects WebSocket without TLS.
-  WebSocketLayer(int socket, ssl_ctx_st* tls_context, ByteView first_bytes);
+  WebSocketLayer(int socket, ssl_ctx_st* tls_context, ByteView first_bytes, GreetingSource get_greeting = nullptr);
 
   /// Reads the socket once and sends the answer. Call it whenever the socket is readable, until the state changes.
   void advance_handshake();

@@ -27,9 +27,9 @@ struct EncodedRecord {
   }
 };
 
-// The encoding of a counter under 2^55 is no longer than the counter, so only a forged record does not fit. The margin
-// is for the identifiers and the array sizes.
-static_assert(sizeof(EncodedRecord::bytes) >= sizeof(EndpointRecord) + 16);
+// The encoding of a counter under 2^48 is a byte shorter than the counter, which leaves room for the identifiers and
+// the array sizes. So only a forged record does not fit.
+static_assert(sizeof(EncodedRecord::bytes) >= sizeof(EndpointRecord));
 
 ConnectionIdentity get_record_identity(const EndpointRecord& record) {
   return std::visit(Overloaded{[](const SignedCheckpoint& checkpoint) { return checkpoint.record.identity; },

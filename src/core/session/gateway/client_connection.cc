@@ -110,6 +110,11 @@ void ClientConnection::record_discard(DiscardCause cause, Traffic traffic) {
 
 void ClientConnection::commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time) {
   path_.commit_burst(accepted_count, has_send_error, return_time);
+  if (written_quic_id_ != 0) {
+    const QuicControlCounters total = record_.quic_control.value.value_or(QuicControlCounters{});
+    const QuicControlCounters added = context_.io.take_quic_control(written_quic_id_);
+    record_.quic_control.value = {total.sent + added.sent, total.delivered + added.delivered};
+  }
   publish_record();
   if (accepted_count == 0) return;
   echoes_.record_send(return_time);

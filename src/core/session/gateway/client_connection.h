@@ -41,7 +41,10 @@ class ClientConnection final : private PathSender::Observer {
   }
 
   /// Brackets the send call of a burst that the path wrote.
-  void write_intent(Traffic traffic) { slot_->write_intent(traffic); }
+  void write_intent(const Burst& burst) {
+    slot_->write_intent(burst.traffic);
+    written_quic_id_ = burst.route.quic_id;
+  }
   void commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time);
 
   /// Returns the state for the desktop, and remembers its record as a checkpoint to be acknowledged.
@@ -101,6 +104,7 @@ class ClientConnection final : private PathSender::Observer {
   FrameIndex first_frame_index_ = 0;
   bool has_ledger_account_ = !account_.empty();
   bool has_status_ = false;
+  QuicId written_quic_id_ = 0;                // Of the latest burst's route.
   bool is_echo_held_ = false;                 // By the replication window.
   Bottleneck bottleneck_ = Bottleneck::none;  // Of the newest second.
   Timestamp client_checkpoint_time_ = kNever;

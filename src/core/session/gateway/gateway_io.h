@@ -34,6 +34,8 @@ class GatewayIo {
   [[nodiscard]] virtual SocketAddress get_peer_address(StreamId /*stream_id*/) { return {}; }
   /// A driver without kernel sockets counts no segments.
   [[nodiscard]] virtual SegmentCounts read_segment_counts(StreamId /*stream_id*/) { return {}; }
+  /// Returns what the connection has added to its counters since the previous call. It sends only in send_bursts.
+  [[nodiscard]] virtual QuicControlCounters take_quic_control(QuicId /*quic_id*/) { return {}; }
   /// Hints that a flow can send nothing until `size` more bytes are read from the stream.
   virtual void expect_input(StreamId /*stream_id*/, std::size_t /*size*/) {}
   /// Closes the stream after the messages sent so far. The shard gets no further event for it.

@@ -78,7 +78,7 @@ OutgoingBurst SessionSender::write_burst(const VideoFlow* flow, bool is_urgent, 
   if (connection == nullptr || !connection->get_replication_window().is_open(now)) return {};
   const Burst burst = connection->get_path().write_burst(is_urgent ? TrafficClass::urgent : TrafficClass::bulk,
                                                          get_turn_size(flow), output, now);
-  if (!burst.bytes.empty()) connection->write_intent(burst.traffic);
+  if (!burst.bytes.empty()) connection->write_intent(burst);
   if (is_urgent) urgent_limit_.charge_bytes(burst.traffic.wire_bytes, now);
   if (token_limit_.get_rate() < kUnlimitedRate && token_limit_.get_ready_time() < now + kMaxTokenLimitDebt)
     token_limit_.charge_bytes(burst.traffic.wire_bytes, now);

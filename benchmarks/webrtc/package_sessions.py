@@ -16,17 +16,24 @@ from kernel_network import Link
 SESSIONS_PER_BROWSER = 20
 
 
-class WebSocketSessions(ProductSessions):
-    def __init__(self, case: Case, link: Link, directory: Path, program: Path, browser_indexes: range) -> None:
+class PackageSessions(ProductSessions):
+    def __init__(
+        self, case: Case, link: Link, directory: Path, program: Path, browser_indexes: range, transport: str
+    ) -> None:
+        """`transport` is the gateways' `browser_transport`."""
         certificate_file, key_file = create_certificate(directory, "gateway")
-        settings = {"client_certificate_file": certificate_file, "client_private_key_file": key_file}
+        settings = {
+            "client_certificate_file": certificate_file,
+            "client_private_key_file": key_file,
+            "browser_transport": transport,
+        }
         super().__init__(case, link, link, directory, program, settings)
         self.roles = {index: f"browser-{rank // SESSIONS_PER_BROWSER}" for rank, index in enumerate(browser_indexes)}
         self.settings: dict[str, list[dict[str, str | float]]] = {role: [] for role in self.roles.values()}
         self.unix_offset_s = time.time() - time.monotonic()
         trust_option = f"--ignore-certificate-errors-spki-list={hash_public_key(key_file)}"
         for role in self.settings:
-            open_page(link.host, "websocket.html", role, directory, trust_option)
+            open_page(link.host, "package.html", role, directory, trust_option)
         for role in self.settings:
             receive_report(role)
         time.sleep(STARTUP_DELAY_S)
