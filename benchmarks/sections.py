@@ -140,6 +140,7 @@ COMMAND_SECTIONS = {
     "webrtc": "scripts/setup --no-build webrtc && benchmarks/webrtc/compare_webrtc.py --run-count $RUN_COUNT",
     "browser": "scripts/setup --no-build webrtc && scripts/build-web && benchmarks/webrtc/compare_webrtc.py --browser"
     " --run-count $RUN_COUNT",
+    "desktop": "scripts/setup vnc && benchmarks/desktop/compare_vnc.py --run-count $RUN_COUNT",
     "membership": "scripts/setup --no-build test && benchmarks/membership.py --repeat-count $RUN_COUNT",
     "fleet_faults": "scripts/setup --no-build test && benchmarks/fleet_faults/fleet_faults.py",
     "fleet_simulated": "benchmarks/fleet_simulations.py",
