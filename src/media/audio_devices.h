@@ -8,9 +8,7 @@
 #include <functional>
 #include <optional>
 
-#include "core/base/bytes.h"
-#include "core/base/time.h"
-#include "media/libav.h"
+#include "media/opus_codec.h"
 
 namespace vuora {
 
@@ -37,29 +35,23 @@ class AudioRecorder {
   explicit AudioRecorder(PacketHandler handle_packet);
 
  private:
-  void encode_samples(ByteView samples);
+  void encode_samples(SampleView samples);
 
   PacketHandler handle_packet_;
-  AvPointer<AVCodecContext> codec_;
-  AvPointer<AVFrame> frame_{check_allocation(av_frame_alloc())};
-  AvPointer<AVPacket> packet_{check_allocation(av_packet_alloc())};
+  OpusEncoder encoder_;
   std::optional<AudioDevice> device_;  // Last, so that its thread ends first.
 };
 
+/// Its constructor throws std::runtime_error if the device or the decoder is missing.
 class AudioPlayer {
  public:
-  /// Throws std::runtime_error if the device or the decoder is missing.
-  AudioPlayer();
-
   /// Ignores a packet that is not Opus.
   void play_frame(const vuora_audio_frame& frame);
 
  private:
   void queue_silence(std::uint64_t packet_count);
 
-  AvPointer<AVCodecContext> codec_;
-  AvPointer<AVFrame> frame_{check_allocation(av_frame_alloc())};
-  AvPointer<AVPacket> packet_{check_allocation(av_packet_alloc())};
+  OpusDecoder decoder_;
   std::uint64_t next_index_ = 0;
   AudioDevice device_{false, nullptr, nullptr};
 };

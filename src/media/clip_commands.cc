@@ -35,7 +35,7 @@ void flush_output(OutputFile& output) {
 void send_clip(const SessionOptions& options, const std::string& input_path) {
   ClipReader reader(input_path);
   std::optional<ClipFrame> frame = reader.read_frame();
-  SendingSession session(options, /*obeys_targets=*/false, nullptr);
+  SendingSession session(options, {});
   std::jthread interrupter = reader.interrupt_when([&] { return !session.is_running(); });
   session.wait_for_first_grant();
   ByteVector keyframe_storage;
@@ -43,11 +43,11 @@ void send_clip(const SessionOptions& options, const std::string& input_path) {
   for (Timestamp send_time = get_session_time(); frame; frame = reader.read_frame()) {
     send_time = std::max(send_time + frame->interval, get_session_time() - kMaxScheduleLag);
     if (!session.sleep_until(send_time)) break;
-    if (session.take_grant() || needs_keyframe) {
+    if (session.take_grant(0) || needs_keyframe) {
       frame = convert_to_keyframe(*frame, keyframe_storage);
       needs_keyframe = frame->type != ClipFrameType::keyframe;
     }
-    session.submit_frame(frame->payload, frame->type == ClipFrameType::keyframe, get_session_time());
+    session.submit_frame(0, frame->payload, frame->type == ClipFrameType::keyframe, get_session_time());
   }
   interrupter = {};
   session.sleep_until(get_session_time() + kCloseDelay);
@@ -55,10 +55,12 @@ void send_clip(const SessionOptions& options, const std::string& input_path) {
 }
 
 void receive_clip(const SessionOptions& options, const std::string& output_path) {
-  ReceivingSession session(options);  // First, so that an invalid option leaves an existing output file intact.
+  ReceivingSession session(options, {});  // First, so that an invalid option leaves an existing output file intact.
   OutputFile output(output_path, [] { return !MediaSession::has_received_signal(); });
   const auto queue_frames = [&](Duration timeout) {
-    for (const DecodableFrame& frame : session.take_frames(timeout)) output.queue_bytes(frame.payload);
+    for (const DecodableFrame& frame : session.take_frames(timeout)) {
+      if (frame.monitor_id == 0) output.queue_bytes(frame.payload);
+    }
   };
   while (session.is_running()) {
     if (output.get_queued_size() == 0) {

@@ -1,7 +1,6 @@
 #include "media/clip_reader.h"
 
 #include <algorithm>
-#include <csignal>
 #include <utility>
 
 #include "core/base/error.h"
@@ -9,31 +8,12 @@
 namespace vuora {
 namespace {
 
-constexpr const char* kInputOptions =
-    "protocol_whitelist=file,pipe"        // A playlist must not open network connections.
-    ":framerate=60"                       // For a raw stream that states no rate.
-    ":analyzeduration=1:fpsprobesize=0";  // Whatever probing reads ahead from a live pipe adds to the delay.
 /// A longer step between timestamps is a discontinuity, not a pause.
 constexpr Duration kMaxFrameInterval = 10s;
-constexpr Duration kInterruptInterval = 20ms;
 
 }  // namespace
 
-ClipReader::ClipReader(const std::string& path) : error_prefix_("cannot read video from " + path) {
-  AVDictionary* options = nullptr;
-  av_dict_parse_string(&options, kInputOptions, "=", ":", 0);
-  AVFormatContext* format = check_allocation(avformat_alloc_context());
-  format->interrupt_callback = {[](void* self) -> int { return static_cast<ClipReader*>(self)->is_interrupted_; },
-                                this};
-  const int result = avformat_open_input(&format, (path == "-" ? "pipe:0" : "file:" + path).c_str(), nullptr, &options);
-  av_dict_free(&options);
-  check_av_call<InputError>(result, error_prefix_);
-  format_.reset(format);
-  check_av_call<InputError>(avformat_find_stream_info(format, nullptr), error_prefix_);
-  const int index = av_find_best_stream(format, AVMEDIA_TYPE_VIDEO, -1, -1, nullptr, 0);
-  stream_ = format->streams[check_av_call<InputError>(index, error_prefix_)];
-  open_filter();
-}
+ClipReader::ClipReader(const std::string& path) : input_(path) { open_filter(); }
 
 void ClipReader::open_filter() {
   const std::string codec_name = avcodec_get_name(stream_->codecpar->codec_id);
@@ -67,21 +47,6 @@ void ClipReader::apply_new_parameter_sets() {
   open_filter();
 }
 
-std::jthread ClipReader::interrupt_when(std::function<bool()> condition) {
-  // Without SA_RESTART, the signal ends a blocked read, after which FFmpeg calls interrupt_callback.
-  struct sigaction action{};
-  action.sa_handler = [](int /*signal*/) {};
-  ::sigaction(SIGURG, &action, nullptr);
-  return std::jthread(
-      [this, condition = std::move(condition), reading_thread = ::pthread_self()](const std::stop_token& stop_token) {
-        for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kInterruptInterval)) {
-          if (!condition()) continue;
-          is_interrupted_ = true;
-          ::pthread_kill(reading_thread, SIGURG);
-        }
-      });
-}
-
 std::optional<ClipFrame> ClipReader::read_frame() {
   while (read_filtered_packet()) {
     const bool starts_stream = (packet_->flags & AV_PKT_FLAG_KEY) != 0 && std::exchange(has_new_parameter_sets_, false);
@@ -102,17 +67,11 @@ bool ClipReader::read_filtered_packet() {
     const int filter_result = av_bsf_receive_packet(filter_.get(), packet_.get());
     if (filter_result == AVERROR_EOF) return false;
     if (filter_result != AVERROR(EAGAIN)) return check_av_call<InputError>(filter_result, error_prefix_) == 0;
-    const int read_result = av_read_frame(format_.get(), packet_.get());
-    if (is_interrupted_) return false;
-    if (read_result == AVERROR_EOF) {
-      check_av_call(av_bsf_send_packet(filter_.get(), nullptr), error_prefix_);  // Releases any buffered packet.
-      continue;
-    }
-    check_av_call<InputError>(read_result, error_prefix_);
-    if (packet_->stream_index == stream_->index && packet_->size > 0) {
-      apply_new_parameter_sets();
-      check_av_call<InputError>(av_bsf_send_packet(filter_.get(), packet_.get()), error_prefix_);
-    }
+    const bool has_packet = input_.read_packet(*packet_);
+    if (input_.is_interrupted()) return false;
+    if (has_packet) apply_new_parameter_sets();
+    // At the end, the filter releases any buffered packet.
+    check_av_call<InputError>(av_bsf_send_packet(filter_.get(), has_packet ? packet_.get() : nullptr), error_prefix_);
   }
 }
 

@@ -1,11 +1,7 @@
 #pragma once
 
-#include <atomic>
-#include <functional>
-#include <thread>
-
 #include "media/clip/access_unit_parser.h"
-#include "media/libav.h"
+#include "media/video_input.h"
 
 namespace vuora {
 
@@ -17,9 +13,10 @@ class ClipReader {
 
   /// Returns nothing at the end. The payload is valid until the next call.
   [[nodiscard]] std::optional<ClipFrame> read_frame();
-  /// Starts a thread that ends the input once `condition` holds, also while the calling thread waits for a pipe in
-  /// read_frame. The frame that this call then returns may be incomplete.
-  [[nodiscard]] std::jthread interrupt_when(std::function<bool()> condition);
+  /// As VideoInput::interrupt_when. The frame that read_frame then returns may be incomplete.
+  [[nodiscard]] std::jthread interrupt_when(std::function<bool()> condition) {
+    return input_.interrupt_when(std::move(condition));
+  }
 
  private:
   void open_filter();
@@ -27,10 +24,9 @@ class ClipReader {
   [[nodiscard]] bool read_filtered_packet();
   [[nodiscard]] Duration compute_interval();
 
-  std::string error_prefix_;
-  std::atomic<bool> is_interrupted_ = false;
-  AvPointer<AVFormatContext> format_;
-  AVStream* stream_ = nullptr;
+  VideoInput input_;
+  std::string error_prefix_ = input_.get_error_prefix();
+  AVStream* stream_ = &input_.get_stream();
   AvPointer<AVBSFContext> filter_;
   AvPointer<AVPacket> packet_{check_allocation(av_packet_alloc())};
   std::optional<AccessUnitParser> parser_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <boost/endian/conversion.hpp>
 #include <optional>
 
@@ -38,6 +39,28 @@ struct CursorImage {
     const bool is_valid = std::max(shape.width, shape.height) <= kMaxSide &&
                           shape.pixels.size() == std::size_t{shape.width} * shape.height * 4;
     return is_valid ? std::optional(std::move(shape)) : std::nullopt;
+  }
+};
+
+/// In the desktop's pixels.
+struct CursorPosition {
+  static constexpr std::size_t kSize = 8;
+
+  std::int32_t x = 0;
+  std::int32_t y = 0;
+
+  bool operator==(const CursorPosition&) const = default;
+
+  [[nodiscard]] std::array<std::uint8_t, kSize> encode_position() const {
+    std::array<std::uint8_t, kSize> bytes{};
+    boost::endian::store_big_s32(bytes.data(), x);
+    boost::endian::store_big_s32(&bytes[4], y);
+    return bytes;
+  }
+
+  [[nodiscard]] static std::optional<CursorPosition> decode_position(ByteView bytes) {
+    if (bytes.size() < kSize) return std::nullopt;
+    return CursorPosition{boost::endian::load_big_s32(bytes.data()), boost::endian::load_big_s32(&bytes[4])};
   }
 };
 

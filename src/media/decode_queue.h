@@ -14,6 +14,8 @@ struct DecodableFrame {
   bool is_shown = false;  // A late frame is only decoded.
   bool is_keyframe = false;
   Timestamp arrival_time;
+  Timestamp capture_time;
+  std::uint32_t monitor_id = 0;
 };
 
 /// Keeps the picture of a viewer current when its decoder is slower than the stream. Sans-I/O.

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <variant>
+#include <vector>
 
 namespace vuora {
 
@@ -37,7 +38,19 @@ using InputEvent = std::variant<KeyEvent, ButtonEvent, PointerEvent, LockEvent>;
 /// Asks `send` to close the session. A client's own close leaves the desktop waiting for the next client.
 struct CloseRequest {};
 
-using ViewerMessage = std::variant<InputEvent, CloseRequest>;
+struct MonitorSize {
+  std::uint16_t width = 0;
+  std::uint16_t height = 0;
+
+  bool operator==(const MonitorSize&) const = default;
+};
+
+/// Asks a resizable desktop for these monitors, from left to right.
+struct LayoutRequest {
+  std::vector<MonitorSize> sizes;
+};
+
+using ViewerMessage = std::variant<InputEvent, CloseRequest, LayoutRequest>;
 
 /// Applies input on the desktop. Its methods run on the session's thread.
 class InputSink {

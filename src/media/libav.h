@@ -6,14 +6,18 @@ extern "C" {
 #include <libavcodec/avcodec.h>
 #include <libavcodec/bsf.h>
 #include <libavformat/avformat.h>
+#include <libavutil/cpu.h>
 #include <libavutil/opt.h>
 #include <libswscale/swscale.h>
 }
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <stdexcept>
 #include <string>
+
+#include "core/base/bytes.h"
 
 namespace vuora {
 
@@ -42,6 +46,22 @@ template <typename Object>
 Object* check_allocation(Object* object) {
   if (object == nullptr) throw std::bad_alloc();
   return object;
+}
+
+[[nodiscard]] inline AvPointer<AVFrame> allocate_picture(int width, int height, AVPixelFormat format) {
+  AvPointer<AVFrame> picture(check_allocation(av_frame_alloc()));
+  picture->width = width;
+  picture->height = height;
+  picture->format = format;
+  check_av_call(av_frame_get_buffer(picture.get(), 0), "cannot allocate a picture");
+  return picture;
+}
+
+/// Replaces the content of `packet`, and adds the padding that decoders need.
+inline void copy_to_packet(ByteView bytes, AVPacket& packet) {
+  av_packet_unref(&packet);
+  check_av_call(av_new_packet(&packet, static_cast<int>(bytes.size())), "cannot allocate a packet");
+  std::ranges::copy(bytes, packet.data);
 }
 
 }  // namespace vuora

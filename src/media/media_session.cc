@@ -14,8 +14,6 @@
 namespace vuora {
 namespace {
 
-constexpr std::uint32_t kClipboardChannel = 0;
-
 std::atomic<bool> has_stop_signal = false;
 
 void handle_stop_signal(int signal) {
@@ -74,26 +72,22 @@ bool MediaSession::sleep_until(Timestamp time) const {
   return is_running();
 }
 
-void MediaSession::open_session(vuora_desktop_config config) {
+void MediaSession::open_session(vuora_desktop_config config, vuora_session_options callbacks) {
   config.session = create_config();
-  const vuora_session_options options = create_options();
-  check_status(vuora_open_desktop_with_options(&config, &options, &handle_));
-  open_clipboard_channel();
+  complete_options(callbacks);
+  check_status(vuora_open_desktop_with_options(&config, &callbacks, &handle_));
 }
 
-void MediaSession::open_session(vuora_client_config config,
-                                decltype(vuora_session_options::handle_cursor_shape) handle_cursor_shape) {
+void MediaSession::open_session(vuora_client_config config, vuora_session_options callbacks) {
   config.session = create_config();
-  vuora_session_options options = create_options();
-  options.handle_cursor_shape = handle_cursor_shape;
-  check_status(vuora_open_client_with_options(&config, &options, &handle_));
-  open_clipboard_channel();
+  complete_options(callbacks);
+  check_status(vuora_open_client_with_options(&config, &callbacks, &handle_));
 }
 
-vuora_session_options MediaSession::create_options() {
-  vuora_session_options options{.struct_size = sizeof(vuora_session_options),
-                                .secret = secret_.empty() ? nullptr : secret_.data(),
-                                .secret_size = secret_.size()};
+void MediaSession::complete_options(vuora_session_options& options) {
+  options.struct_size = sizeof(vuora_session_options);
+  options.secret = secret_.empty() ? nullptr : secret_.data();
+  options.secret_size = secret_.size();
   if (options_.plays_audio) {
     try {
       player_.emplace();
@@ -110,21 +104,18 @@ vuora_session_options MediaSession::create_options() {
         vuora_send_audio_frame(handle_, packet.data(), packet.size(), capture_time.time_since_epoch().count());
     });
   }
-  return options;
 }
 
-void MediaSession::open_clipboard_channel() {
-  clipboard_channel_.emplace(handle_, kClipboardChannel);
-  vuora_set_channel_callback(handle_, [](void* self, std::uint32_t /*channel*/) {
-    get_session<MediaSession>(self).has_channel_change_ = true;
-  });
+void MediaSession::share_clipboard(std::unique_ptr<Clipboard> clipboard) {
+  check_status(vuora_set_channel_callback(handle_, [](void* self, std::uint32_t /*channel*/) {
+    get_session<MediaSession>(self).channel_event_.signal_event();
+  }));
+  clipboard_.emplace(handle_, std::move(clipboard), channel_event_);
 }
 
-void MediaSession::synchronize_clipboard(Clipboard& clipboard) {
-  MessageChannel& channel = clipboard_channel_.value();
-  if (const std::optional<std::string> text = clipboard.poll_text()) channel.send_message(*text);
-  if (!has_channel_change_.exchange(false)) return;
-  if (std::optional<std::string> text = channel.handle_change()) clipboard.set_text(std::move(*text));
+std::string MediaSession::describe_problem() const {
+  const std::scoped_lock lock(problem_mutex_);
+  return problem_;
 }
 
 void MediaSession::stop_session() {
@@ -144,6 +135,7 @@ void MediaSession::finish_session() {
 void MediaSession::close_session() {
   if (handle_ == nullptr) return;
   recorder_.reset();
+  clipboard_.reset();
   vuora_destroy_session(handle_);
   handle_ = nullptr;
   player_.reset();
@@ -182,6 +174,11 @@ void MediaSession::handle_event(const vuora_session_event& event) {
   fmt::print(stderr, "vuora-media: {}{}{}\n", get_state_name(event.state), gateway, cause);
   if (event.state == VUORA_STATE_ACTIVE) has_been_active_ = true;
   if (event.state == VUORA_STATE_CLOSED) close_cause_ = event.cause;
+  {
+    const std::scoped_lock lock(problem_mutex_);
+    problem_ = event.state == VUORA_STATE_ACTIVE ? "" : std::string(get_state_name(event.state)) + cause;
+  }
+  handle_state_change();
 }
 
 void MediaSession::renew_token() {

@@ -4,14 +4,15 @@
 
 #include <atomic>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "core/base/time.h"
 #include "media/audio_devices.h"
-#include "media/message_channel.h"
-#include "media/x_clipboard.h"
+#include "media/clipboard_link.h"
+#include "media/session_time.h"
 
 namespace vuora {
 
@@ -46,15 +47,19 @@ class MediaSession {
   /// Calls stop_session. Throws std::runtime_error if the session had closed for another reason than the other end's
   /// request, or if there were frames and all of them were lost.
   void finish_session();
-  /// Sends the text that was copied to `clipboard`, and gives it the other end's. Call it often, on the main thread.
-  void synchronize_clipboard(Clipboard& clipboard);
+  /// From now on, sends the text that is copied to `clipboard`, and gives it the other end's.
+  void share_clipboard(std::unique_ptr<Clipboard> clipboard);
+  /// Returns the state and its cause, or an empty string while the session is active.
+  [[nodiscard]] std::string describe_problem() const;
 
  protected:
   explicit MediaSession(SessionOptions options);
 
-  void open_session(vuora_desktop_config config);
-  void open_session(vuora_client_config config,
-                    decltype(vuora_session_options::handle_cursor_shape) handle_cursor_shape);
+  /// These complete the structs with what both roles have.
+  void open_session(vuora_desktop_config config, vuora_session_options callbacks);
+  void open_session(vuora_client_config config, vuora_session_options callbacks);
+  /// Runs on the session's thread.
+  virtual void handle_state_change() {}
   /// Waits for the last callback. A derived class calls it in its destructor. A second call does nothing.
   virtual void close_session();
   [[nodiscard]] bool has_been_active() const { return has_been_active_; }
@@ -75,9 +80,7 @@ class MediaSession {
  private:
   [[nodiscard]] vuora_session_config create_config();
   /// Also opens the audio devices.
-  [[nodiscard]] vuora_session_options create_options();
-  /// Call after the session has opened.
-  void open_clipboard_channel();
+  void complete_options(vuora_session_options& options);
   void handle_event(const vuora_session_event& event);
   void renew_token();
 
@@ -92,13 +95,13 @@ class MediaSession {
   std::atomic<bool> has_stop_request_ = false;
   std::optional<AudioRecorder> recorder_;
   std::optional<AudioPlayer> player_;
-  std::optional<MessageChannel> clipboard_channel_;
-  std::atomic<bool> has_channel_change_ = false;
+  EventCounter channel_event_;
+  std::optional<ClipboardLink> clipboard_;
+  mutable std::mutex problem_mutex_;
+  std::string problem_ = "connecting";
   std::uint64_t frame_count_ = 0;
   std::uint64_t frame_bytes_ = 0;
   std::map<std::string_view, std::uint64_t> lost_frame_counts_;  // By reason.
 };
-
-[[nodiscard]] inline Timestamp get_session_time() { return Timestamp{Duration{vuora_get_time_ns()}}; }
 
 }  // namespace vuora

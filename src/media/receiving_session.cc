@@ -17,24 +17,33 @@ constexpr Duration kCloseRequestTimeout = 3s;
 
 }  // namespace
 
-ReceivingSession::ReceivingSession(const SessionOptions& options) : MediaSession(options) {
+ReceivingSession::ReceivingSession(const SessionOptions& options, ClientSettings settings)
+    : MediaSession(options), settings_(std::move(settings)) {
+  if (settings_.camera_path) camera_.emplace(*settings_.camera_path);
   vuora_client_config config{};
-  config.handle_frame = [](void* self, const vuora_frame_outcome* outcome) {
-    auto& session = get_session<ReceivingSession>(self);
-    // A tick of an unchanged screen is no frame.
-    if (outcome->loss_reason != nullptr && std::string_view(outcome->loss_reason) == "encoder_skipped") return;
-    session.count_frame(outcome->size);
-    if (outcome->loss_reason != nullptr) session.count_lost_frames(outcome->loss_reason, 1);
-    if (outcome->size > 0) session.queue_frame(*outcome);
-  };
   config.handle_input_unconfirmed = [](void* /*self*/, std::uint64_t /*first_index*/, std::uint64_t event_count) {
     fmt::print(stderr, "vuora-media: {} input events may not have reached the desktop\n", event_count);
   };
-  open_session(config, [](void* self, const std::uint8_t* data, std::size_t size) {
+  config.handle_cursor = [](void* self, const std::uint8_t* data, std::size_t size) {
     auto& session = get_session<ReceivingSession>(self);
-    const std::scoped_lock lock(session.mutex_);
-    session.cursor_shape_ = CursorImage::decode_shape({data, size});
-  });
+    session.apply_change(
+        [&](auto& /*lock*/) { session.cursor_position_ = CursorPosition::decode_position({data, size}); });
+  };
+  vuora_session_options callbacks{};
+  callbacks.handle_cursor_shape = [](void* self, const std::uint8_t* data, std::size_t size) {
+    auto& session = get_session<ReceivingSession>(self);
+    session.apply_change([&](auto& /*lock*/) { session.cursor_shape_ = CursorImage::decode_shape({data, size}); });
+  };
+  callbacks.handle_monitor_frame = [](void* self, std::uint32_t monitor_id, const vuora_frame_outcome* outcome) {
+    get_session<ReceivingSession>(self).handle_outcome(monitor_id, *outcome);
+  };
+  if (settings_.queues_audio) {
+    callbacks.handle_audio_frame = [](void* self, const vuora_audio_frame* frame) {
+      get_session<ReceivingSession>(self).queue_audio(AudioSource::desktop, *frame);
+    };
+  }
+  open_session(config, callbacks);
+  if (camera_) camera_->start_sending(get_handle());
 }
 
 void ReceivingSession::close_session() {
@@ -44,6 +53,7 @@ void ReceivingSession::close_session() {
     is_closing_ = true;
   }
   condition_.notify_all();
+  camera_.reset();
   close_desktop();
   MediaSession::close_session();
 }
@@ -72,6 +82,16 @@ std::optional<CursorImage> ReceivingSession::take_cursor_shape() {
   return std::exchange(cursor_shape_, std::nullopt);
 }
 
+std::optional<CursorPosition> ReceivingSession::take_cursor_position() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(cursor_position_, std::nullopt);
+}
+
+std::vector<AudioPacket> ReceivingSession::take_audio_packets() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(audio_packets_, {});
+}
+
 void ReceivingSession::send_input(const ViewerMessage& message) {
   ByteVector bytes;
   encode_value(message, bytes);
@@ -79,15 +99,34 @@ void ReceivingSession::send_input(const ViewerMessage& message) {
   if (status != VUORA_OK) fmt::print(stderr, "vuora-media: input was not sent: {}\n", vuora_get_last_error());
 }
 
-void ReceivingSession::queue_frame(const vuora_frame_outcome& outcome) {
+void ReceivingSession::handle_outcome(std::uint32_t monitor_id, const vuora_frame_outcome& outcome) {
+  // A tick of an unchanged screen is no frame.
+  if (outcome.loss_reason != nullptr && std::string_view(outcome.loss_reason) == "encoder_skipped") return;
+  count_frame(outcome.size);
+  if (outcome.loss_reason != nullptr) count_lost_frames(outcome.loss_reason, 1);
+  if (outcome.size == 0) return;
+  const Timestamp capture_time = get_session_time() - Duration{outcome.age_ns};
+  apply_change([&](std::unique_lock<std::mutex>& lock) {
+    wait_for_room(lock, outcome.size);
+    frames_.push_back({.payload = {outcome.data, outcome.data + outcome.size},
+                       .is_shown = outcome.loss_reason == nullptr || shows_late_frames_,
+                       .is_keyframe = outcome.is_keyframe,
+                       .arrival_time = get_session_time(),
+                       .capture_time = capture_time,
+                       .monitor_id = monitor_id});
+  });
+}
+
+void ReceivingSession::queue_audio(AudioSource source, const vuora_audio_frame& frame) {
+  const Timestamp capture_time = get_session_time() - Duration{frame.age_ns};
   std::unique_lock lock(mutex_);
+  wait_for_room(lock, frame.size);
+  audio_packets_.push_back({source, frame.index, capture_time, {frame.data, frame.data + frame.size}});
+}
+
+void ReceivingSession::wait_for_room(std::unique_lock<std::mutex>& lock, std::size_t size) {
   condition_.wait(lock, [&] { return queued_size_ < kMaxQueuedSize || is_closing_; });
-  frames_.push_back({.payload = {outcome.data, outcome.data + outcome.size},
-                     .is_shown = outcome.loss_reason == nullptr || shows_late_frames_,
-                     .is_keyframe = outcome.is_keyframe,
-                     .arrival_time = get_session_time()});
-  queued_size_ += outcome.size;
-  condition_.notify_all();
+  queued_size_ += size;
 }
 
 }  // namespace vuora

@@ -1,8 +1,7 @@
 #include "media/video_decoder.h"
 
-#include <algorithm>
-
 #include "core/base/error.h"
+#include "media/monitor_arrangement.h"
 
 namespace vuora {
 
@@ -12,14 +11,12 @@ VideoDecoder::VideoDecoder()
     : codec_(check_allocation(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)))) {
   codec_->thread_type = FF_THREAD_SLICE;  // Frame threads would add a frame of delay each.
   codec_->thread_count = 0;
-  codec_->max_pixels = std::int64_t{8'192} * 4'352;  // H.264 level 6.2. By default, a stream can claim gigabytes.
+  codec_->max_pixels = std::int64_t{kMaxPictureWidth} * kMaxPictureHeight;  // By default, a stream can claim gigabytes.
   check_av_call(avcodec_open2(codec_.get(), nullptr, nullptr), "cannot open the H.264 decoder");
 }
 
 AvPointer<AVFrame> VideoDecoder::decode_picture(ByteView access_unit) {
-  av_packet_unref(packet_.get());
-  check_av_call(av_new_packet(packet_.get(), static_cast<int>(access_unit.size())), "cannot allocate a packet");
-  std::ranges::copy(access_unit, packet_->data);
+  copy_to_packet(access_unit, *packet_);
   check_av_call<InputError>(avcodec_send_packet(codec_.get(), packet_.get()), kDecodingError);
   AvPointer<AVFrame> newest_picture;
   while (true) {

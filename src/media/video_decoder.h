@@ -12,6 +12,7 @@ class VideoDecoder {
 
   /// Returns the newest picture that `access_unit` completes, or null. Throws InputError if it is not valid H.264.
   [[nodiscard]] AvPointer<AVFrame> decode_picture(ByteView access_unit);
+  [[nodiscard]] const AVCodecContext& get_context() const { return *codec_; }
 
  private:
   AvPointer<AVCodecContext> codec_;

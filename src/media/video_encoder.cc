@@ -1,68 +1,112 @@
 #include "media/video_encoder.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace vuora {
 namespace {
 
-constexpr const char* kEncoderOptions =
-    "preset=superfast,tune=zerolatency,crf=20,forced-idr=1,x264-params=keyint=infinite:scenecut=0";
 /// x264 counts in kbit/s, and takes 0 as no limit.
 constexpr std::int64_t kMinBitRate = 100'000;
 constexpr std::int64_t kMaxBitRate = 25'000'000;
-/// The rate control buffer holds 100 ms, which limits how long one frame occupies the link.
-constexpr std::int64_t kBuffersPerSecond = 10;
+/// Limits how long one frame occupies the link.
+constexpr Duration kRateBufferDuration = 100ms;
+/// x264 fills its buffer by frames at this rate, whatever their true times.
+constexpr int kNominalFrameRate = 60;
+constexpr float kConstantRateFactor = 20;
+/// Each thread encodes a slice, and more slices cost bytes.
+constexpr int kRowsPerThread = 240;
+/// x264 skips an unchanged macroblock if its quantizer is no lower than in the previous picture.
+constexpr float kSkippedBlockQuantizerOffset = 51;
+
+std::int64_t compute_bit_count(std::int64_t bit_rate, Duration duration) { return bit_rate * duration / 1s; }
 
 }  // namespace
 
-VideoEncoder::VideoEncoder(int width, int height, int frame_rate) {
-  const AVCodec* encoder = avcodec_find_encoder_by_name("libx264");
-  if (encoder == nullptr) throw std::runtime_error("libavcodec has no libx264 encoder");
-  codec_.reset(check_allocation(avcodec_alloc_context3(encoder)));
-  frame_->width = codec_->width = width & ~1;
-  frame_->height = codec_->height = height & ~1;
-  frame_->format = codec_->pix_fmt = AV_PIX_FMT_YUV420P;
-  codec_->colorspace = AVCOL_SPC_SMPTE170M;  // libswscale's default matrix. Without the tag, a player has to guess.
+VideoEncoder::VideoEncoder(const AVFrame& picture, ByteVector keyframe_prefix)
+    : keyframe_prefix_(std::move(keyframe_prefix)) {
+  x264_param_default_preset(&parameters_, "superfast", "zerolatency");
+  parameters_.i_log_level = X264_LOG_ERROR;
+  parameters_.i_width = picture.width;
+  parameters_.i_height = picture.height;
+  parameters_.i_csp = picture.format == AV_PIX_FMT_YUV444P ? X264_CSP_I444 : X264_CSP_I420;
+  parameters_.i_threads = std::clamp(picture.height / kRowsPerThread, 1, av_cpu_count());
+  parameters_.i_fps_num = kNominalFrameRate;
+  parameters_.i_keyint_max = X264_KEYINT_MAX_INFINITE;
+  parameters_.i_scenecut_threshold = 0;
+  parameters_.analyse.b_mb_info = 1;
+  parameters_.analyse.i_weighted_pred = X264_WEIGHTP_NONE;  // It would make x264 analyze unchanged macroblocks.
+  parameters_.rc.f_rf_constant = kConstantRateFactor;
+  parameters_.vui.i_colmatrix = AVCOL_SPC_SMPTE170M;  // libyuv's matrix. Without the tag, a player has to guess.
   // Chromium ignores the matrix unless these two are set too.
-  codec_->color_primaries = AVCOL_PRI_BT709;
-  codec_->color_trc = AVCOL_TRC_IEC61966_2_1;
-  frame_->pts = 0;
-  codec_->time_base = {1, frame_rate};
-  codec_->framerate = {frame_rate, 1};
-  limit_rate(kMaxBitRate, std::nullopt);
-  check_av_call(av_set_options_string(codec_->priv_data, kEncoderOptions, "=", ","), "cannot configure libx264");
-  check_av_call(avcodec_open2(codec_.get(), encoder, nullptr), "cannot open libx264");
-  check_av_call(av_frame_get_buffer(frame_.get(), 0), "cannot allocate a picture");
-  scaler_.reset(
-      check_allocation(sws_getContext(codec_->width, codec_->height, AV_PIX_FMT_BGR0, codec_->width, codec_->height,
-                                      codec_->pix_fmt, SWS_BILINEAR, nullptr, nullptr, nullptr)));
+  parameters_.vui.i_colorprim = AVCOL_PRI_BT709;
+  parameters_.vui.i_transfer = AVCOL_TRC_IEC61966_2_1;
+  parameters_.rc.i_vbv_max_bitrate = kMaxBitRate / 1000;
+  parameters_.rc.i_vbv_buffer_size = static_cast<int>(compute_bit_count(kMaxBitRate, kRateBufferDuration) / 1000);
+  encoder_.reset(x264_encoder_open(&parameters_));
+  if (!encoder_)
+    throw std::runtime_error(fmt::format("x264 cannot encode {}x{} pixels", picture.width, picture.height));
+  x264_encoder_parameters(encoder_.get(), &parameters_);
 }
 
-EncodedPicture VideoEncoder::encode_picture(const std::uint8_t* pixels, int row_size, std::int64_t max_bit_rate,
-                                            std::optional<std::size_t> keyframe_budget) {
-  limit_rate(max_bit_rate, keyframe_budget);
-  check_av_call(av_frame_make_writable(frame_.get()), "cannot allocate a picture");
-  sws_scale(scaler_.get(), std::array<const std::uint8_t*, 4>{pixels}.data(), std::array<int, 4>{row_size}.data(), 0,
-            frame_->height, frame_->data, frame_->linesize);
-  frame_->pict_type = keyframe_budget ? AV_PICTURE_TYPE_I : AV_PICTURE_TYPE_NONE;
-  check_av_call(avcodec_send_frame(codec_.get(), frame_.get()), "cannot encode a picture");
-  check_av_call(avcodec_receive_packet(codec_.get(), packet_.get()), "cannot encode a picture");
-  ++frame_->pts;
-  const bool is_keyframe = (packet_->flags & AV_PKT_FLAG_KEY) != 0;
-  const std::int64_t frame_bit_count = codec_->rc_max_rate / codec_->framerate.num;
-  return {.payload = {packet_->data, static_cast<std::size_t>(packet_->size)},
-          .is_keyframe = is_keyframe,
-          .is_rate_limited = is_keyframe || std::int64_t{packet_->size} * 8 > frame_bit_count / 2};
+EncodedPicture VideoEncoder::encode_picture(const AVFrame& picture, const PictureRequest& request) {
+  const std::int64_t earned_bit_count = limit_rate(request);
+  x264_picture_t input;
+  x264_picture_init(&input);
+  input.i_type = request.keyframe_budget ? X264_TYPE_IDR : X264_TYPE_AUTO;
+  input.i_pts = picture_count_++;
+  input.img = {.i_csp = parameters_.i_csp,
+               .i_plane = 3,
+               .i_stride = {picture.linesize[0], picture.linesize[1], picture.linesize[2]},
+               .plane = {picture.data[0], picture.data[1], picture.data[2]}};
+  if (request.changed_blocks != nullptr && !request.keyframe_budget) mark_blocks(request, input);
+  x264_picture_t output;
+  x264_nal_t* units = nullptr;
+  int unit_count = 0;
+  if (x264_encoder_encode(encoder_.get(), &units, &unit_count, &input, &output) <= 0) {
+    throw std::runtime_error("x264 cannot encode a picture");
+  }
+  const bool is_keyframe = output.b_keyframe != 0;
+  payload_.assign(keyframe_prefix_.begin(), is_keyframe ? keyframe_prefix_.end() : keyframe_prefix_.begin());
+  for (const x264_nal_t& unit : std::span(units, unit_count)) {
+    // x264's own SEI message lists its options in 700 bytes.
+    if (unit.i_type != NAL_SEI) payload_.insert(payload_.end(), unit.p_payload, unit.p_payload + unit.i_payload);
+  }
+  const std::int64_t nominal_bit_count = std::clamp(request.max_bit_rate, kMinBitRate, kMaxBitRate) / kNominalFrameRate;
+  return {
+      .payload = payload_,
+      .is_keyframe = is_keyframe,
+      .is_rate_limited = is_keyframe || std::ssize(payload_) * 8 > std::min(earned_bit_count, nominal_bit_count) / 2};
 }
 
-/// libavcodec passes changed limits to x264 with the next picture. No frame exceeds the buffer, but x264 enlarges a
-/// buffer that is smaller than one frame at the maximum rate.
-void VideoEncoder::limit_rate(std::int64_t max_bit_rate, std::optional<std::size_t> keyframe_budget) {
-  const std::int64_t bit_rate = std::clamp(max_bit_rate, kMinBitRate, kMaxBitRate);
-  const std::int64_t buffer_bits =
-      keyframe_budget ? static_cast<std::int64_t>(*keyframe_budget * 8) : bit_rate / kBuffersPerSecond;
-  codec_->rc_buffer_size = static_cast<int>(buffer_bits);
-  codec_->rc_max_rate = std::min(bit_rate, buffer_bits * codec_->framerate.num);
+/// No frame exceeds the buffer. After each frame, x264 adds one nominal frame's part of the maximum rate to it, so that
+/// rate is scaled by the time since the previous picture.
+std::int64_t VideoEncoder::limit_rate(const PictureRequest& request) {
+  const std::int64_t bit_rate = std::clamp(request.max_bit_rate, kMinBitRate, kMaxBitRate);
+  const Duration interval =
+      previous_capture_time_ ? request.capture_time - *previous_capture_time_ : kRateBufferDuration;
+  previous_capture_time_ = request.capture_time;
+  const std::int64_t buffer_bit_count = request.keyframe_budget
+                                            ? static_cast<std::int64_t>(*request.keyframe_budget * 8)
+                                            : compute_bit_count(bit_rate, kRateBufferDuration);
+  const std::int64_t earned_bit_count =
+      std::min(compute_bit_count(bit_rate, std::clamp<Duration>(interval, 1ms, kRateBufferDuration)), buffer_bit_count);
+  parameters_.rc.i_vbv_buffer_size = std::max(static_cast<int>(buffer_bit_count / 1000), 1);
+  parameters_.rc.i_vbv_max_bitrate = std::max(static_cast<int>(earned_bit_count * kNominalFrameRate / 1000), 1);
+  if (x264_encoder_reconfig(encoder_.get(), &parameters_) < 0) throw std::runtime_error("x264 cannot change its rate");
+  return earned_bit_count;
+}
+
+void VideoEncoder::mark_blocks(const PictureRequest& request, x264_picture_t& input) {
+  block_flags_.clear();
+  quantizer_offsets_.clear();
+  for (const bool has_changed : *request.changed_blocks) {
+    block_flags_.push_back(has_changed ? 0 : X264_MBINFO_CONSTANT);
+    quantizer_offsets_.push_back(has_changed ? 0 : kSkippedBlockQuantizerOffset);
+  }
+  input.prop.mb_info = block_flags_.data();
+  if (!request.refines_picture) input.prop.quant_offsets = quantizer_offsets_.data();
 }
 
 }  // namespace vuora

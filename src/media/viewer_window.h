@@ -2,8 +2,6 @@
 
 #include <SDL.h>
 
-#include <functional>
-#include <map>
 #include <optional>
 
 #include "media/cursor_shape.h"
@@ -12,43 +10,37 @@
 
 namespace vuora {
 
-/// A resizable window that shows the desktop. Only the main thread may use it.
+/// Throws std::runtime_error with SDL's last error unless `has_succeeded`.
+void check_sdl_call(bool has_succeeded, const std::string& operation);
+
+/// A resizable window that shows one monitor, scaled to fit. Only the main thread may use it.
 class ViewerWindow {
  public:
-  using InputHandler = std::function<void(const InputEvent&)>;
-
   ViewerWindow();
   ViewerWindow(const ViewerWindow&) = delete;
   ViewerWindow& operator=(const ViewerWindow&) = delete;
   ~ViewerWindow();
 
-  /// Throws InputError unless `picture` is 8-bit 4:2:0.
-  void show_picture(const AVFrame& picture);
-  void set_cursor(CursorImage shape);
+  [[nodiscard]] std::uint32_t get_id() const { return SDL_GetWindowID(window_); }
+  [[nodiscard]] MonitorSize get_size() const;
   /// Returns the name of the X display that shows the window, if one does.
   [[nodiscard]] std::optional<std::string> find_x_display() const;
-  /// Passes pending input to `handle_input`. Returns false if the user has closed the window.
-  [[nodiscard]] bool poll_events(const InputHandler& handle_input);
+  void set_title(const std::string& title) { SDL_SetWindowTitle(window_, title.c_str()); }
+  /// Returns whether the picture has a new size. Throws InputError unless it is 8-bit 4:2:0 or 4:4:4.
+  bool set_picture(const AVFrame& picture);
+  /// Gives the window the picture's size, and moves it.
+  void fit_to_picture(SDL_Point position);
+  /// Draws `shape` with its hotspot at `position`, which is in the monitor's pixels, from the next draw_picture on.
+  void set_remote_cursor(const CursorImage& shape, const CursorPosition& position);
+  void draw_picture();
 
  private:
-  /// What an X key press tells, and SDL's event for it does not.
-  struct XKeyPress {
-    std::string key_name;
-    std::optional<LockEvent> locks;
-  };
-
-  void draw_texture();
-  /// The result is empty for any other event.
-  [[nodiscard]] XKeyPress read_x_key_press(const SDL_Event& event);
-  void convert_key(const SDL_KeyboardEvent& event, const XKeyPress& x_press, const InputHandler& handle_input);
-
   SDL_Window* window_ = nullptr;
   SDL_Renderer* renderer_ = nullptr;
-  SDL_Texture* texture_ = nullptr;  // The renderer owns it.
-  SDL_Cursor* cursor_ = nullptr;
+  SDL_Texture* texture_ = nullptr;  // The renderer owns both textures.
+  SDL_Texture* cursor_texture_ = nullptr;
   SDL_Point texture_size_{};
-  std::map<unsigned, std::string> x_key_names_;
-  std::map<SDL_Scancode, KeyEvent> pressed_keys_;
+  SDL_Rect cursor_area_{};
 };
 
 }  // namespace vuora

@@ -41,6 +41,10 @@ class XClipboard final : public Clipboard {
     return std::nullopt;
   }
 
+  bool wait_for_change(EventCounter& wake_event) override {
+    return XPending(display_) > 0 || wait_for_events(display_, 1h, wake_event);
+  }
+
   void set_text(std::string text) override {
     text_ = std::move(text);
     XSetSelectionOwner(display_, clipboard_atom_, window_, CurrentTime);

@@ -29,6 +29,7 @@ auto select_target() {
                                                                {"fleet_member", fuzz_fleet_member},
                                                                {"policy_holders", fuzz_policy_holders},
                                                                {"clip", fuzz_clip},
+                                                               {"media_messages", fuzz_media_messages},
                                                                {"trace", fuzz_trace},
                                                                {"scenario", fuzz_scenario},
                                                                {"run_table", fuzz_run_table},

@@ -11,6 +11,9 @@
 #include "lab/records/table_part.h"
 #include "lab/scenario/trace_reader.h"
 #include "media/clip/access_unit_parser.h"
+#include "media/cursor_shape.h"
+#include "media/input_event.h"
+#include "media/monitor_layout.h"
 #include "platform/io/address.h"
 #include "platform/io/key_file.h"
 #include "platform/text/calendar_time.h"
@@ -113,6 +116,19 @@ void fuzz_clip(ByteView input) {
     }
   }
   for (const ClipFrame& frame : parse_frame_file(input)) static_cast<void>(convert_to_keyframe(frame, storage));
+}
+
+void fuzz_media_messages(ByteView input) {
+  static_cast<void>(CursorImage::decode_shape(input));
+  static_cast<void>(Decoder(input).decode_value<ViewerMessage>());
+  ByteVector frame = MonitorLayout{}.encode_sei();
+  frame.pop_back();
+  frame.insert(frame.end(), input.begin(), input.end());
+  for (const ByteView bytes : {input, ByteView(frame)}) {
+    const std::optional<MonitorLayout> layout = MonitorLayout::decode_sei(bytes);
+    check_property(!layout || MonitorLayout::decode_sei(layout->encode_sei()) == layout,
+                   "a layout changed in a round trip");
+  }
 }
 
 void fuzz_trace(ByteView input) {

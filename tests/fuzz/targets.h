@@ -26,6 +26,7 @@ void fuzz_etcd_response(ByteView input);
 void fuzz_fleet_member(ByteView input);
 void fuzz_policy_holders(ByteView input);
 void fuzz_clip(ByteView input);
+void fuzz_media_messages(ByteView input);
 void fuzz_trace(ByteView input);
 void fuzz_scenario(ByteView input);
 void fuzz_run_table(ByteView input);

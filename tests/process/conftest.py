@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import subprocess
 
 import pytest
 
@@ -95,3 +96,15 @@ def open_session(fleet):
             return sessions.enter_context(contextlib.closing(LiveSession(tokens, gateways, frame_size)))
 
         yield start_session
+
+
+@pytest.fixture
+def start_process():
+    with contextlib.ExitStack() as cleanup:
+
+        def spawn_process(*command, **options):
+            process = cleanup.enter_context(subprocess.Popen(command, **options))
+            cleanup.callback(process.terminate)
+            return process
+
+        yield spawn_process

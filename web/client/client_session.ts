@@ -48,6 +48,12 @@ function requireViewerMessage(message: ViewerMessage): ViewerMessage {
   if (message.type === "pointer") {
     for (const axis of ["x", "y"] as const) requireInteger(axis, message[axis], 2 ** 31 - 1, -(2 ** 31));
   }
+  if (message.type === "layout") {
+    requireInteger("sizes.length", message.sizes.length, MAX_MONITOR_COUNT, 1);
+    for (const size of message.sizes) {
+      for (const side of ["width", "height"] as const) requireInteger(side, size[side], 2 ** 16 - 1);
+    }
+  }
   return message;
 }
 

@@ -80,6 +80,7 @@ export type ViewerMessage =
   | { type: "lock"; isCapsLockOn: boolean; isNumLockOn: boolean }
   | { type: "button"; button: number; isPressed: boolean }
   | { type: "pointer"; x: number; y: number }
+  | { type: "layout"; sizes: readonly { width: number; height: number }[] }
   | { type: "close" };
 
 /** All are optional, and run on the thread that opened the session. */

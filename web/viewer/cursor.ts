@@ -1,6 +1,6 @@
 import type { Bytes } from "../client/index.js";
 import { getElement } from "./elements.js";
-import { convertToWindow, type Point } from "./picture_geometry.js";
+import { convertToWindow, type DesktopView, type Point } from "./picture_geometry.js";
 
 const SHAPE_HEADER_SIZE = 8;
 /** Browsers ignore a larger CSS cursor. */
@@ -17,18 +17,18 @@ export class Cursor {
   #hotspot: Point | null = null;
   #localMoveTime = -Infinity;
 
-  constructor(private readonly canvas: HTMLCanvasElement) {
-    canvas.addEventListener("pointermove", () => {
+  constructor(private readonly view: DesktopView) {
+    view.canvas.addEventListener("pointermove", () => {
       this.#localMoveTime = performance.now();
       this.#image.hidden = true;
     });
   }
 
   handlePosition(message: Bytes): void {
-    if (message.length < POSITION_SIZE || this.#hotspot === null || this.canvas.width === 0) return;
+    if (message.length < POSITION_SIZE || this.#hotspot === null || this.view.canvas.width === 0) return;
     if (performance.now() - this.#localMoveTime < LOCAL_CONTROL_MS) return;
     const fields = new DataView(message.buffer, message.byteOffset);
-    const { x, y } = convertToWindow(this.canvas, { x: fields.getInt32(0), y: fields.getInt32(4) });
+    const { x, y } = convertToWindow(this.view, { x: fields.getInt32(0), y: fields.getInt32(4) });
     this.#image.style.translate = `${x - this.#hotspot.x}px ${y - this.#hotspot.y}px`;
     this.#image.hidden = false;
   }
@@ -42,13 +42,13 @@ export class Cursor {
     if (pixels.length === 0) {
       this.#hotspot = null;
       this.#image.hidden = true;
-      this.canvas.style.cursor = "none";
+      this.view.canvas.style.cursor = "none";
       return;
     }
     const shape = Object.assign(document.createElement("canvas"), { width, height });
     shape.getContext("2d")?.putImageData(new ImageData(pixels, width), 0, 0);
     this.#hotspot = { x, y };
     this.#image.src = shape.toDataURL();
-    this.canvas.style.cursor = `url(${this.#image.src}) ${x} ${y}, default`;
+    this.view.canvas.style.cursor = `url(${this.#image.src}) ${x} ${y}, default`;
   }
 }

@@ -1,9 +1,12 @@
 import { ClientSession, type SessionHandlers, VuoraError } from "../client/index.js";
+import { startCamera } from "./camera.js";
 import { Clipboard } from "./clipboard.js";
 import { Cursor } from "./cursor.js";
 import { getElement } from "./elements.js";
 import { InputQueue } from "./input_queue.js";
 import { Keyboard } from "./keyboard.js";
+import { startMicrophone } from "./microphone.js";
+import { MonitorControls } from "./monitor_controls.js";
 import { Picture } from "./picture.js";
 import { Pointer } from "./pointer.js";
 import { SessionLink } from "./session_link.js";
@@ -37,11 +40,9 @@ async function runViewer(link: SessionLink, token: string): Promise<void> {
     handleEvent(event) {
       input.isSessionActive = event.state === "active";
       status.handleEvent(event);
-      if (event.state === "closed") stopMicrophone();
+      if (event.state === "closed") stopDevices();
     },
-    handleFrame(outcome) {
-      if (!outcome.monitorId) picture.handleFrame(outcome); // The viewer shows only the first monitor.
-    },
+    handleFrame: (outcome) => picture.handleFrame(outcome),
     handleCursor: (data) => cursor.handlePosition(data),
     handleCursorShape: (data) => cursor.handleShape(data),
     handleAudio: (_index, data) => speaker.handlePacket(data),
@@ -54,24 +55,32 @@ async function runViewer(link: SessionLink, token: string): Promise<void> {
   const session = await ClientSession.open({ token, gateways: link.gateways, secret: link.secret, ...handlers });
   const picture = new Picture(
     canvas,
-    () => void session.requestKeyframe(0).catch(ignoreClosedError),
-    () => status.updateStatus(),
+    (monitorId) => void session.requestKeyframe(monitorId).catch(ignoreClosedError),
+    () => {
+      status.updateStatus();
+      monitorControls.updateControls();
+    },
   );
   const status: StatusDisplay = new StatusDisplay(picture);
   const input = new InputQueue(session, showInputNotice);
   const clipboard = new Clipboard(session, showNotice);
-  const cursor = new Cursor(canvas);
+  const cursor = new Cursor(picture);
   const speaker = new Speaker();
   const sendInput = input.sendMessage.bind(input);
   const keyboard = new Keyboard(sendInput, () => input.holdUntil(clipboard.waitForPaste()));
-  new Pointer(canvas, sendInput, (event) => keyboard.synchronizeModifiers(event));
-  const stopMicrophone = connectToolbar(speaker, (packet) => void session.sendAudio(packet).catch(ignoreClosedError));
+  const monitorControls: MonitorControls = new MonitorControls(picture, sendInput);
+  new Pointer(picture, sendInput, (event) => keyboard.synchronizeModifiers(event));
+  const stopDevices = connectToolbar(speaker, {
+    microphone: (handleEnd) =>
+      startMicrophone((packet) => void session.sendAudio(packet).catch(ignoreClosedError), handleEnd),
+    camera: (handleEnd) => startCamera(session, handleEnd),
+  });
   setInterval(() => {
     session.getStatistics().then(
       (statistics) => status.updateQuality(statistics),
       () => {},
     );
-    session.setMaxFrameRate(picture.frameRateLimit.updateLimit(performance.now())).catch(() => {});
+    session.setMaxFrameRate(picture.updateFrameRateLimit(performance.now())).catch(() => {});
   }, QUALITY_INTERVAL_MS);
   status.updateStatus();
 }

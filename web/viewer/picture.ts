@@ -1,39 +1,34 @@
 import type { FrameOutcome } from "../client/index.js";
-import { findCodecName } from "./codec_name.js";
-import { FrameRateLimit } from "./frame_rate_limit.js";
+import { MonitorDecoder, type PictureProblem } from "./monitor_decoder.js";
+import { decodeLayout, type MonitorLayout } from "./monitor_layout.js";
+import { computeUnion, type DesktopView, type Point, type Rectangle } from "./picture_geometry.js";
 
-export type PictureProblem = "unknown_codec" | "unsupported_codec" | "decoder_failed" | "decoder_too_slow";
-
-/** A frame that has waited longer in this page is decoded but not drawn. */
-const MAX_WAIT_MS = 250;
-/** A decoder that is this many frames behind starts again at a keyframe. */
-const MAX_DECODER_BACKLOG = 60;
-const KEYFRAME_REQUEST_INTERVAL_MS = 1000;
-
-interface PendingFrame {
-  isShown: boolean;
-  arrivalTime: number;
-  captureTime: number;
+interface Monitor {
+  decoder: MonitorDecoder;
+  /** It stays open, because a static monitor sends no other when the canvas must be drawn again. */
+  frame: VideoFrame | null;
+  /** Null once the frame has been drawn. */
+  captureTime: number | null;
 }
 
-/** Decodes frames and draws the newest one. The browser decodes on threads of its own. */
-export class Picture {
-  problem: PictureProblem | null = null;
+/** Draws the newest frames of all monitors, or of a selected one, as the desktop arranges them. */
+export class Picture implements DesktopView {
+  origin: Point = { x: 0, y: 0 };
+  /** Without one, only the first monitor is shown. */
+  layout: MonitorLayout | null = null;
   /** The ages in milliseconds at which frames were drawn, since the owner last emptied the list. */
   readonly drawAges: number[] = [];
-  readonly frameRateLimit = new FrameRateLimit();
   readonly #context: CanvasRenderingContext2D;
-  /** By frame index, which is also the timestamp. */
-  readonly #pendingFrames = new Map<number, PendingFrame>();
-  #decoder: VideoDecoder | null = null;
-  #codec: string | null = null;
-  #newest: { frame: VideoFrame; captureTime: number } | null = null;
-  #keyframeRequestTime = -Infinity;
-  #keyframeTimer: number | undefined;
+  readonly #monitors = new Map<number, Monitor>();
+  #selectedId: number | null = null;
+  /** The areas that the canvas was last cleared for, as JSON. */
+  #drawnAreas = "";
+  #isDrawScheduled = false;
 
+  /** `handleChange` runs when the problem or the arrangement has changed. */
   constructor(
-    private readonly canvas: HTMLCanvasElement,
-    private readonly requestKeyframe: () => void,
+    readonly canvas: HTMLCanvasElement,
+    private readonly requestKeyframe: (monitorId: number) => void,
     private readonly handleChange: () => void,
   ) {
     this.#context = canvas.getContext("2d", { alpha: false }) as CanvasRenderingContext2D;
@@ -43,91 +38,85 @@ export class Picture {
     return this.canvas.width > 0;
   }
 
-  handleFrame({ index, data, isKeyframe, lossReason, ageMs }: FrameOutcome): void {
-    if (data.length === 0) return;
-    const now = performance.now();
-    if ((this.#decoder?.decodeQueueSize ?? 0) > MAX_DECODER_BACKLOG) this.#failDecoder("decoder_too_slow");
-    // A decoder has no output for some frames, such as the leading pictures of an open GOP.
-    for (const pendingIndex of this.#pendingFrames.keys()) {
-      if (this.#pendingFrames.size <= 2 * MAX_DECODER_BACKLOG) break;
-      this.#pendingFrames.delete(pendingIndex);
+  get problem(): PictureProblem | null {
+    return [...this.#monitors.values()].find(({ decoder }) => decoder.problem !== null)?.decoder.problem ?? null;
+  }
+
+  /** Null stands for all monitors. */
+  get selectedId(): number | null {
+    return this.#selectedId;
+  }
+
+  selectMonitor(monitorId: number | null): void {
+    this.#selectedId = monitorId;
+    this.#scheduleDraw();
+  }
+
+  handleFrame(outcome: FrameOutcome): void {
+    if (outcome.data.length === 0) return;
+    if (outcome.isKeyframe) this.layout = decodeLayout(outcome.data);
+    const monitorCount = this.layout?.monitors.length ?? 1;
+    for (const [id, { decoder, frame }] of this.#monitors) {
+      if (id < monitorCount) continue;
+      decoder.close();
+      frame?.close();
+      this.#monitors.delete(id);
     }
-    if (isKeyframe) this.#configureDecoder(data);
-    if (this.#decoder?.state !== "configured") return;
-    this.#pendingFrames.set(index, { isShown: lossReason === null, arrivalTime: now, captureTime: now - ageMs });
-    try {
-      this.#decoder.decode(new EncodedVideoChunk({ type: isKeyframe ? "key" : "delta", timestamp: index, data }));
-    } catch {
-      this.#failDecoder("decoder_failed");
-    }
+    if (monitorCount === 1 || (this.#selectedId ?? 0) >= monitorCount) this.#selectedId = null;
+    const id = outcome.monitorId ?? 0;
+    if (id < monitorCount) (this.#monitors.get(id) ?? this.#addMonitor(id)).decoder.handleFrame(outcome);
   }
 
-  #configureDecoder(keyframe: Uint8Array): void {
-    const codec = findCodecName(keyframe) ?? this.#codec;
-    if (codec === null) return this.#failDecoder("unknown_codec");
-    clearTimeout(this.#keyframeTimer);
-    if (codec === this.#codec && this.#decoder?.state === "configured") return;
-    this.#closeDecoder();
-    this.#codec = codec;
-    this.#decoder = new VideoDecoder({
-      output: (frame) => this.#handleDecodedFrame(frame),
-      // A browser also closes the idle decoder of a hidden tab.
-      error: (error) => this.#failDecoder(error.name === "NotSupportedError" ? "unsupported_codec" : "decoder_failed"),
-    });
-    this.#decoder.configure({ codec, optimizeForLatency: true });
+  /** Call it about once a second. Returns the frames per second that every decoder sustains, or 0 for no limit. */
+  updateFrameRateLimit(nowMs: number): number {
+    const limits = [...this.#monitors.values()].map(({ decoder }) => decoder.frameRateLimit.updateLimit(nowMs));
+    return limits.some((limit) => limit > 0) ? Math.min(...limits.filter((limit) => limit > 0)) : 0;
   }
 
-  #closeDecoder(): void {
-    if (this.#decoder?.state === "configured") this.#decoder.close();
-    this.#decoder = null;
-    this.#pendingFrames.clear();
-  }
-
-  #failDecoder(problem: PictureProblem): void {
-    this.#closeDecoder();
-    this.problem = problem;
-    this.handleChange();
-    if (problem === "decoder_failed" || problem === "decoder_too_slow") this.#scheduleKeyframeRequest();
-  }
-
-  #scheduleKeyframeRequest(): void {
-    clearTimeout(this.#keyframeTimer);
-    this.#keyframeTimer = setTimeout(
-      () => {
-        this.#keyframeRequestTime = performance.now();
-        this.requestKeyframe();
-      },
-      this.#keyframeRequestTime + KEYFRAME_REQUEST_INTERVAL_MS - performance.now(),
-    );
-  }
-
-  #handleDecodedFrame(frame: VideoFrame): void {
-    this.frameRateLimit.recordDecodedFrame(this.#decoder?.decodeQueueSize ?? 0);
-    const pending = this.#pendingFrames.get(frame.timestamp);
-    this.#pendingFrames.delete(frame.timestamp);
-    // The last frame in the decoder's queue is drawn however long it has waited, because a static screen sends no
-    // other.
-    const isSuperseded = (this.#decoder?.decodeQueueSize ?? 0) > 0;
-    const isLate = pending && performance.now() - pending.arrivalTime > MAX_WAIT_MS && isSuperseded;
-    if (!pending?.isShown || isLate) return frame.close();
-    if (this.#newest === null) requestAnimationFrame(() => this.#drawNewestFrame());
-    this.#newest?.frame.close();
-    this.#newest = { frame, captureTime: pending.captureTime };
+  #addMonitor(id: number): Monitor {
+    const showFrame = (frame: VideoFrame, captureTime: number): void => {
+      monitor.frame?.close();
+      Object.assign(monitor, { frame, captureTime });
+      this.#scheduleDraw();
+    };
+    const decoder = new MonitorDecoder(showFrame, () => this.requestKeyframe(id), this.handleChange);
+    const monitor: Monitor = { decoder, frame: null, captureTime: null };
+    this.#monitors.set(id, monitor);
+    return monitor;
   }
 
   /** A hidden tab gets no animation frame, so it only decodes. */
-  #drawNewestFrame(): void {
-    if (this.#newest === null) return;
-    const { frame, captureTime } = this.#newest;
-    this.#newest = null;
-    const hasChanged = this.canvas.width !== frame.displayWidth || this.canvas.height !== frame.displayHeight;
-    if (hasChanged) Object.assign(this.canvas, { width: frame.displayWidth, height: frame.displayHeight });
-    this.#context.drawImage(frame, 0, 0);
-    frame.close();
-    this.drawAges.push(performance.now() - captureTime);
-    if (hasChanged || this.problem !== null) {
-      this.problem = null;
-      this.handleChange();
+  #scheduleDraw(): void {
+    if (!this.#isDrawScheduled) requestAnimationFrame(() => this.#drawFrames());
+    this.#isDrawScheduled = true;
+  }
+
+  #listShownAreas(): [id: number, area: Rectangle][] {
+    const frame = this.#monitors.get(0)?.frame;
+    const areas =
+      this.layout?.monitors ?? (frame ? [{ x: 0, y: 0, width: frame.displayWidth, height: frame.displayHeight }] : []);
+    return [...areas.entries()].filter(([id]) => id === (this.#selectedId ?? id));
+  }
+
+  #drawFrames(): void {
+    this.#isDrawScheduled = false;
+    const areas = this.#listShownAreas();
+    if (areas.length === 0) return;
+    const previousAreas = this.#drawnAreas;
+    this.#drawnAreas = JSON.stringify([areas, this.layout]);
+    const hasChanged = this.#drawnAreas !== previousAreas;
+    if (hasChanged) {
+      const { x, y, width, height } = computeUnion(areas.map(([, area]) => area));
+      this.origin = { x, y };
+      Object.assign(this.canvas, { width, height });
     }
+    for (const [id, { x, y, width, height }] of areas) {
+      const monitor = this.#monitors.get(id);
+      if (!monitor?.frame || (monitor.captureTime === null && !hasChanged)) continue;
+      this.#context.drawImage(monitor.frame, x - this.origin.x, y - this.origin.y, width, height);
+      if (monitor.captureTime !== null && !hasChanged) this.drawAges.push(performance.now() - monitor.captureTime);
+      monitor.captureTime = null;
+    }
+    if (hasChanged) this.handleChange();
   }
 }

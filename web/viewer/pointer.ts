@@ -1,5 +1,5 @@
 import type { ViewerMessage } from "../client/index.js";
-import { convertToDesktop, type Point } from "./picture_geometry.js";
+import { convertToDesktop, type DesktopView, type Point } from "./picture_geometry.js";
 
 /** The X button of each bit of MouseEvent.buttons: left, right, middle, back and forward. */
 const X_BUTTONS = [1, 3, 2, 8, 9];
@@ -17,10 +17,11 @@ export class Pointer {
 
   /** `handleButtonEvent` runs before a button or a wheel is sent. */
   constructor(
-    private readonly canvas: HTMLCanvasElement,
+    private readonly view: DesktopView,
     private readonly sendMessage: (message: ViewerMessage) => void,
     private readonly handleButtonEvent: (event: MouseEvent) => void,
   ) {
+    const { canvas } = view;
     for (const type of ["pointerdown", "pointermove", "pointerup"] as const) {
       canvas.addEventListener(type, (event) => this.#handlePointerEvent(event));
     }
@@ -33,7 +34,7 @@ export class Pointer {
   }
 
   #handlePointerEvent(event: PointerEvent): void {
-    if (!event.isPrimary || this.canvas.width === 0) return;
+    if (!event.isPrimary || this.view.canvas.width === 0) return;
     const hasButtonChange = event.buttons !== this.#heldButtons;
     this.#sendPosition(event, hasButtonChange);
     if (hasButtonChange) this.handleButtonEvent(event);
@@ -42,7 +43,7 @@ export class Pointer {
 
   #handleWheelEvent(event: WheelEvent): void {
     event.preventDefault();
-    if (this.canvas.width === 0) return;
+    if (this.view.canvas.width === 0) return;
     this.#sendPosition(event, false);
     this.handleButtonEvent(event);
     for (const [axis, delta] of [
@@ -60,7 +61,7 @@ export class Pointer {
   }
 
   #sendPosition(event: MouseEvent, isRepeatNeeded: boolean): void {
-    const position = convertToDesktop(this.canvas, { x: event.clientX, y: event.clientY });
+    const position = convertToDesktop(this.view, { x: event.clientX, y: event.clientY });
     if (position.x === this.#position.x && position.y === this.#position.y && !isRepeatNeeded) return;
     this.#position = position;
     this.sendMessage({ type: "pointer", ...position });

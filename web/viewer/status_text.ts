@@ -1,7 +1,7 @@
 // What the viewer tells the user while there is no current picture.
 
 import type { SessionEvent } from "../client/index.js";
-import type { PictureProblem } from "./picture.js";
+import type { PictureProblem } from "./monitor_decoder.js";
 
 export interface StatusText {
   title: string;

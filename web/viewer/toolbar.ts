@@ -1,5 +1,4 @@
 import { getElement } from "./elements.js";
-import { startMicrophone } from "./microphone.js";
 import type { Speaker } from "./speaker.js";
 import { showNotice } from "./status_display.js";
 
@@ -12,25 +11,28 @@ async function toggleFullscreen(): Promise<void> {
   await (navigator as LockingNavigator).keyboard?.lock().catch(() => {});
 }
 
-/** Returns the function that turns the microphone off. */
-function connectMicrophoneButton(sendPacket: (packet: Uint8Array) => void): () => void {
-  const button = getElement<HTMLButtonElement>("microphone");
-  let stopMicrophone: (() => void) | undefined;
+/** Resolves to the function that stops the device. `handleEnd` runs if it fails later. */
+type DeviceStarter = (handleEnd: () => void) => Promise<() => void>;
+
+/** Returns the function that turns the device off. */
+function connectDeviceButton(name: string, startDevice: DeviceStarter): () => void {
+  const button = getElement<HTMLButtonElement>(name);
+  let stopDevice: (() => void) | undefined;
   const turnOff = (): void => {
-    stopMicrophone?.();
-    stopMicrophone = undefined;
+    stopDevice?.();
+    stopDevice = undefined;
     button.ariaPressed = "false";
   };
   button.onclick = async () => {
-    if (stopMicrophone !== undefined) return turnOff();
+    if (stopDevice !== undefined) return turnOff();
     button.disabled = true;
     try {
-      stopMicrophone = await startMicrophone(sendPacket, turnOff);
+      stopDevice = await startDevice(turnOff);
       button.ariaPressed = "true";
     } catch (error) {
       const isRefused = error instanceof Error && error.name === "NotAllowedError";
       showNotice(
-        isRefused ? "The browser does not allow this page to use the microphone." : "No microphone could be opened.",
+        isRefused ? `The browser does not allow this page to use the ${name}.` : `No ${name} could be opened.`,
       );
     }
     button.disabled = false;
@@ -38,8 +40,8 @@ function connectMicrophoneButton(sendPacket: (packet: Uint8Array) => void): () =
   return turnOff;
 }
 
-/** Returns the function that turns the microphone off. */
-export function connectToolbar(speaker: Speaker, sendAudioPacket: (packet: Uint8Array) => void): () => void {
+/** Returns the function that turns the devices off. */
+export function connectToolbar(speaker: Speaker, devices: Record<"microphone" | "camera", DeviceStarter>): () => void {
   const panel = getElement("toolbar-panel");
   getElement("toolbar-toggle").onclick = () => {
     panel.hidden = !panel.hidden;
@@ -53,5 +55,6 @@ export function connectToolbar(speaker: Speaker, sendAudioPacket: (packet: Uint8
   };
   getElement("fullscreen").onclick = () =>
     toggleFullscreen().catch(() => showNotice("The browser does not allow full screen."));
-  return connectMicrophoneButton(sendAudioPacket);
+  const stoppers = Object.entries(devices).map(([name, startDevice]) => connectDeviceButton(name, startDevice));
+  return () => stoppers.forEach((stopDevice) => stopDevice());
 }

@@ -89,7 +89,14 @@ ViewerMessage convert_viewer_message(const JsValue& message) {
   if (type == "pointer") return PointerEvent{message["x"].as<std::int32_t>(), message["y"].as<std::int32_t>()};
   if (type == "lock") return LockEvent{message["isCapsLockOn"].as<bool>(), message["isNumLockOn"].as<bool>()};
   if (type == "close") return CloseRequest{};
-  throw InputError("type must be key, lock, button, pointer or close, got " + type);
+  if (type == "layout") {
+    LayoutRequest request;
+    for (const JsValue& size : emscripten::vecFromJSArray<JsValue>(message["sizes"])) {
+      request.sizes.push_back({size["width"].as<std::uint16_t>(), size["height"].as<std::uint16_t>()});
+    }
+    return request;
+  }
+  throw InputError("type must be key, lock, button, pointer, layout or close, got " + type);
 }
 
 /// One client session. Embind passes a Uint8Array as a std::string.

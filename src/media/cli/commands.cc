@@ -14,9 +14,9 @@ struct Options {
   SessionOptions session;
   std::string input_path;
   std::string output_path;
-  std::string display_name;
-  int frame_rate = 60;
-  bool shows_late_frames = false;
+  DisplayOptions display;
+  ViewOptions view;
+  std::string chroma = "420";
 };
 
 std::shared_ptr<Options> define_session_options(CLI::App& command, const std::string& role) {
@@ -50,8 +50,9 @@ CommandAction define_send_options(CLI::App& command) {
   const auto options = define_session_options(command, "desktop");
   CLI::App* source = command.add_option_group("Source")->require_option(1);
   source->add_option("--input", options->input_path, "H.264 or HEVC file, raw or in a container; - is standard input");
-  CLI::Option* display = source->add_option("--display", options->display_name, "X display to stream, such as :0");
-  command.add_option("--fps", options->frame_rate, "Most frames per second of the display")
+  CLI::Option* display =
+      source->add_option("--display", options->display.display_name, "X display to stream, such as :0");
+  command.add_option("--fps", options->display.frame_rate, "Most frames per second of the display")
       ->check(CLI::Range(10, 240))
       ->capture_default_str()
       ->needs(display);
@@ -59,10 +60,23 @@ CommandAction define_send_options(CLI::App& command) {
       .add_flag("--audio", options->session.records_audio,
                 "Send the default audio input, and play the viewer's microphone")
       ->needs(display);
+  command.add_option("--chroma", options->chroma, "444 keeps colored text sharp; 420 suits every decoder")
+      ->check(CLI::IsMember({"420", "444"}))
+      ->capture_default_str()
+      ->needs(display);
+  command
+      .add_flag("--resizable", options->display.is_resizable,
+                "Let the viewer choose the size and number of monitors; only for a virtual display")
+      ->needs(display);
+  command
+      .add_option("--camera-output", options->display.camera_path,
+                  "File or FIFO for the viewer's camera, as raw H.264; - is standard output")
+      ->needs(display);
   return create_action([options, display] {
+    options->display.has_full_chroma = options->chroma == "444";
     options->session.plays_audio = options->session.records_audio;
     if (*display) {
-      send_display(options->session, options->display_name, options->frame_rate);
+      send_display(options->session, options->display);
     } else {
       send_clip(options->session, options->input_path);
     }
@@ -79,9 +93,20 @@ CommandAction define_view_options(CLI::App& command) {
   const auto options = define_session_options(command, "client");
   options->session.plays_audio = true;
   command.add_flag("--microphone", options->session.records_audio, "Send the default audio input");
-  command.add_flag("--show-late-frames", options->shows_late_frames,
+  command.add_flag("--show-late-frames", options->view.shows_late_frames,
                    "Also display frames that arrive after their deadline, as behind a download");
-  return create_action([options] { view_display(options->session, options->shows_late_frames); });
+  command.add_option("--camera", options->view.camera_path,
+                     "Video file or pipe to send as the camera; - is standard input");
+  command.add_option("--monitor-count", options->view.monitor_count, "Ask a resizable desktop for this many monitors")
+      ->check(CLI::Range(1, VUORA_MAX_MONITOR_COUNT));
+  return create_action([options] { view_display(options->session, options->view); });
+}
+
+CommandAction define_record_options(CLI::App& command) {
+  const auto options = define_session_options(command, "client");
+  command.add_option("--output", options->output_path, "Matroska file; if it exists, the name gets a number")
+      ->required();
+  return create_action([options] { record_session(options->session, options->output_path); });
 }
 
 CommandAction define_split_options(CLI::App& command) {
@@ -93,9 +118,12 @@ CommandAction define_split_options(CLI::App& command) {
 
 const CommandRegistration kSendCommand("send", "Stream a clip or an X display as a session's desktop",
                                        define_send_options);
-const CommandRegistration kReceiveCommand("receive", "Write a session's video as a raw stream", define_receive_options);
-const CommandRegistration kViewCommand("view", "Show a session in a window, and send its keys and pointer",
+const CommandRegistration kReceiveCommand("receive", "Write a session's first monitor as a raw stream",
+                                          define_receive_options);
+const CommandRegistration kViewCommand("view", "Show a session in windows, and send its keys and pointer",
                                        define_view_options);
+const CommandRegistration kRecordCommand("record", "Record a session's monitors and sound in a Matroska file",
+                                         define_record_options);
 const CommandRegistration kSplitCommand("split", "Split a clip into frames; `vuora run` calls this for the key `video`",
                                         define_split_options);
 

@@ -1,147 +1,21 @@
-#include "media/x_display.h"
+#include "media/x_input.h"
 
 #include <X11/XKBlib.h>
-#include <X11/Xutil.h>
-#include <X11/extensions/XShm.h>
 #include <X11/extensions/XTest.h>
-#include <X11/extensions/Xdamage.h>
-#include <X11/extensions/Xfixes.h>
 #include <X11/keysym.h>
-#include <poll.h>
-#include <sys/shm.h>
 
 #include <cstring>
-#include <map>
 #include <set>
 #include <span>
+#include <utility>
 
-#include "core/base/error.h"
 #include "media/x_connection.h"
-#include "platform/io/file_descriptor.h"
 
 namespace vuora {
 namespace {
 
 /// The XTEST pointer has 10 buttons.
 constexpr std::uint8_t kMaxButton = 10;
-
-/// An image in memory that the X server shares.
-class SharedImage {
- public:
-  SharedImage(Display* display, unsigned width, unsigned height) : display_(display) {
-    const Screen* screen = DefaultScreenOfDisplay(display);
-    image_.reset(
-        XShmCreateImage(display, screen->root_visual, screen->root_depth, ZPixmap, nullptr, &segment_, width, height));
-    if (!image_ || image_->bits_per_pixel != 32 || image_->red_mask != 0xff0000 || image_->byte_order != LSBFirst) {
-      throw InputError(std::string("X display ") + DisplayString(display) + " must have depth 24, got " +
-                       std::to_string(screen->root_depth));
-    }
-    const std::size_t size = static_cast<std::size_t>(image_->bytes_per_line) * image_->height;
-    segment_.shmid = check_system_call(::shmget(IPC_PRIVATE, size, IPC_CREAT | 0600), "create shared memory");
-    segment_.shmaddr = image_->data = static_cast<char*>(::shmat(segment_.shmid, nullptr, 0));
-    XShmAttach(display, &segment_);
-    XSync(display, False);
-    ::shmctl(segment_.shmid, IPC_RMID, nullptr);
-    if (reinterpret_cast<std::intptr_t>(segment_.shmaddr) == -1) throw std::bad_alloc();
-  }
-  ~SharedImage() {
-    XShmDetach(display_, &segment_);
-    ::shmdt(segment_.shmaddr);
-  }
-
-  [[nodiscard]] XImage& get_image() const { return *image_; }
-
- private:
-  Display* display_;
-  XShmSegmentInfo segment_{};
-  std::unique_ptr<XImage, void (*)(XImage*)> image_{nullptr, [](XImage* image) { XDestroyImage(image); }};
-};
-
-class XCapture final : public ScreenCapture {
- public:
-  explicit XCapture(const std::string& display_name) : display_(open_display(display_name, "MIT-SHM")) {
-    Display* const display = display_.get();
-    int error_base = 0;
-    if (XDamageQueryExtension(display, &damage_event_base_, &error_base) == False ||
-        XFixesQueryExtension(display, &fixes_event_base_, &error_base) == False) {
-      throw InputError("X display " + display_name + " lacks the extension DAMAGE or XFIXES");
-    }
-    damage_ = XDamageCreate(display, DefaultRootWindow(display), XDamageReportNonEmpty);
-    XFixesSelectCursorInput(display, DefaultRootWindow(display), XFixesDisplayCursorNotifyMask);
-    XSelectInput(display, DefaultRootWindow(display), StructureNotifyMask);
-  }
-
-  bool wait_for_change(Duration timeout) override {
-    read_events();
-    if (has_changed_) return true;
-    pollfd connection{.fd = ConnectionNumber(display_.get()), .events = POLLIN | POLLRDHUP};
-    ::poll(&connection, 1, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count()));
-    if ((connection.revents & ~POLLIN) != 0) throw std::runtime_error(kConnectionLostMessage);
-    read_events();
-    return has_changed_;
-  }
-
-  std::optional<CursorImage> take_cursor_shape() override {
-    if (!std::exchange(has_new_cursor_, false)) return std::nullopt;
-    const std::unique_ptr<XFixesCursorImage, int (*)(void*)> image(XFixesGetCursorImage(display_.get()), XFree);
-    if (!image || std::max(image->width, image->height) > CursorImage::kMaxSide) return std::nullopt;
-    CursorImage shape{image->width, image->height, image->xhot, image->yhot};
-    for (const auto pixel : std::span(image->pixels, std::size_t{image->width} * image->height)) {
-      const auto alpha = (pixel >> 24) & 0xff;  // X has multiplied the colors by it.
-      for (const int shift : {16, 8, 0}) {
-        shape.pixels.push_back(alpha > 0 ? std::min(((pixel >> shift) & 0xff) * 255 / alpha, 255UL) : 0);
-      }
-      shape.pixels.push_back(alpha);
-    }
-    return shape;
-  }
-
-  ScreenImage capture_image() override {
-    has_changed_ = false;
-    XDamageSubtract(display_.get(), damage_, None, None);
-    resize_image();
-    while (XShmGetImage(display_.get(), DefaultRootWindow(display_.get()), &image_->get_image(), 0, 0, AllPlanes) ==
-           False) {
-      if (!resize_image()) throw std::runtime_error("cannot capture the X display");
-    }
-    const XImage& image = image_->get_image();
-    return {.width = image.width,
-            .height = image.height,
-            .row_size = image.bytes_per_line,
-            .pixels = reinterpret_cast<const std::uint8_t*>(image.data)};
-  }
-
- private:
-  static constexpr const char* kConnectionLostMessage = "the connection to the X display was lost";
-
-  void read_events() {
-    while (XPending(display_.get()) > 0) {
-      XEvent event;
-      XNextEvent(display_.get(), &event);
-      has_changed_ |= event.type == damage_event_base_ + XDamageNotify || event.type == ConfigureNotify;
-      has_new_cursor_ |= event.type == fixes_event_base_ + XFixesCursorNotify;
-    }
-  }
-
-  /// Returns false if the image already has the display's size.
-  bool resize_image() {
-    XWindowAttributes root;
-    if (XGetWindowAttributes(display_.get(), DefaultRootWindow(display_.get()), &root) == 0) {
-      throw std::runtime_error(kConnectionLostMessage);
-    }
-    if (image_ && image_->get_image().width == root.width && image_->get_image().height == root.height) return false;
-    image_ = std::make_unique<SharedImage>(display_.get(), root.width, root.height);
-    return true;
-  }
-
-  DisplayPointer display_;
-  std::unique_ptr<SharedImage> image_;
-  int damage_event_base_ = 0;
-  int fixes_event_base_ = 0;
-  Damage damage_ = None;
-  bool has_changed_ = true;
-  bool has_new_cursor_ = true;
-};
 
 /// Returns the key code of each XKB key name. A display without XKEYBOARD has none, and its keys travel as keysyms.
 std::map<std::string, KeyCode> read_keycodes(Display* display, bool includes_aliases) {
@@ -256,10 +130,6 @@ class XInput final : public InputSink {
 };
 
 }  // namespace
-
-std::unique_ptr<ScreenCapture> open_x_capture(const std::string& display_name) {
-  return std::make_unique<XCapture>(display_name);
-}
 
 std::map<unsigned, std::string> read_x_key_names(const std::string& display_name) {
   const DisplayPointer display = open_display(display_name, nullptr);
