@@ -66,6 +66,25 @@ def test_call_example_carries_monitors_camera_audio_and_cursor_shape(prefix, fle
     assert int(re.search(r"audio: 5 bytes, (\d+) ms old", output)[1]) >= 20
 
 
+def test_x264_example_keeps_its_budgets_and_its_rate_target(prefix, fleet, start_process, tmp_path):
+    build_with_cmake(prefix, prefix / "share/doc/vuora/examples", tmp_path)
+    (gateway,) = fleet.start_gateways(1)
+    for token in gateway.call_api("POST", "/v1/tokens", session_id=1, max_mbps=3):
+        (tmp_path / f"{token['role']}.token").write_text(token["token"])
+    options = ["--gateway", gateway.settings["client_bind"], "--token-file", tmp_path / "client.token"]
+    start_process(VUORA_BINARY.with_name("vuora-media"), "receive", *options, "--output", tmp_path / "output.h264")
+    environment = os.environ | {"VUORA_TOKEN": (tmp_path / "desktop.token").read_text()}
+    output = run_program(tmp_path / "x264_desktop", gateway.settings["desktop_bind"], "3", env=environment).stdout
+    print(output)
+    keyframes, seconds = (
+        [(int(size), int(limit)) for size, limit in re.findall(rf"(\d+) of (\d+) {unit}", output)]
+        for unit in ("bytes", "bits")
+    )
+    assert keyframes and all(size <= budget for size, budget in keyframes)
+    assert keyframes[0][0] > keyframes[0][1] / 2
+    assert 0.7 < sum(size for size, _ in seconds) / sum(target for _, target in seconds) < 1.1
+
+
 def test_fetch_content_provides_the_installed_target_name_and_only_the_library(tmp_path):
     (tmp_path / "CMakeLists.txt").write_text(f"""
         cmake_minimum_required(VERSION 3.25)
