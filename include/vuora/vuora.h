@@ -44,6 +44,13 @@ extern "C" {
 /** A channel holds this many unacknowledged bytes at its writer, and as many unread bytes at its reader. */
 #define VUORA_CHANNEL_BUFFER_SIZE 2097152
 #define VUORA_MIN_SECRET_SIZE 16
+#define VUORA_MAX_OBSERVER_COUNT 4
+/** The bits of an observer's permissions: frames and the cursor; both directions of audio; input and its own audio. */
+#define VUORA_PERMISSION_WATCH 1U
+#define VUORA_PERMISSION_LISTEN 2U
+#define VUORA_PERMISSION_INPUT 4U
+/** Channels and the camera. Only the user's client has it. */
+#define VUORA_PERMISSION_USER 8U
 
 typedef struct vuora_session vuora_session;
 
@@ -53,7 +60,8 @@ typedef enum vuora_status {
   VUORA_ERROR_QUEUE_FULL = 2,
   VUORA_ERROR_CLOSED = 3, /**< The session has closed, or is closing and sends nothing new. */
   VUORA_ERROR_SYSTEM = 4,
-  VUORA_ERROR_CHANNEL_RESET = 5 /**< The other end restarted or was replaced. The next call starts a new stream. */
+  VUORA_ERROR_CHANNEL_RESET = 5, /**< The other end restarted or was replaced. The next call starts a new stream. */
+  VUORA_ERROR_NOT_PERMITTED = 6  /**< Only an observer gets it. */
 } vuora_status;
 
 typedef enum vuora_state {
@@ -165,6 +173,15 @@ typedef struct vuora_audio_frame {
   int64_t age_ns;
 } vuora_audio_frame;
 
+typedef struct vuora_observer {
+  size_t struct_size;
+  uint64_t id;      /**< The `session_id` of its token, by which the admin API and the ledger know it. Never 0. */
+  const char* name; /**< UTF-8 from the broker; may be empty. */
+  uint32_t permissions;
+  bool is_present; /**< False once it has left. */
+  bool has_input;
+} vuora_observer;
+
 /** A member that is 0 or NULL has its default. The callbacks get the config's `user_data`. */
 typedef struct vuora_session_options {
   size_t struct_size;
@@ -183,6 +200,18 @@ typedef struct vuora_session_options {
   /** Client only. Replaces the config's `handle_frame`, to which other monitors' frames than 0's are "encoder_skipped".
    */
   void (*handle_monitor_frame)(void* user_data, uint32_t monitor_id, const vuora_frame_outcome* outcome);
+  /** Desktop only. Admits observers, which are refused without it. Called before an observer gets anything, when it
+   *  gains or loses the input, and when it has left. */
+  void (*handle_observer)(void* user_data, const vuora_observer* observer);
+  /** Desktop only. The voice of an observer that has VUORA_PERMISSION_INPUT. */
+  void (*handle_observer_audio)(void* user_data, uint64_t observer_id, const vuora_audio_frame* frame);
+  /** Desktop only. An observer on a slow link lowers the budget of the keyframe that it needs, which the user sees too,
+   *  to no less than this. The default is 12,000 bytes. */
+  size_t min_observer_keyframe_budget;
+  /** Observer only. What the user's client sends with vuora_send_audio. The desktop's audio has the usual callback. */
+  void (*handle_user_audio)(void* user_data, const vuora_audio_frame* frame);
+  /** Client only. This end has gained or lost the input. At first the user's client has it, and an observer has not. */
+  void (*handle_input_ownership)(void* user_data, bool has_input);
 } vuora_session_options;
 
 /** What a camera's encoder should make of its next picture. */
@@ -282,6 +311,17 @@ VUORA_API vuora_status vuora_get_camera_target(vuora_session* session, vuora_cam
 VUORA_API vuora_status vuora_submit_camera_frame(vuora_session* session, const vuora_frame* frame, uint64_t* index);
 /** Desktop only. The camera's decoder has failed: frames are lost as "reference_lost" until a keyframe arrives. */
 VUORA_API vuora_status vuora_request_camera_keyframe(vuora_session* session);
+
+/* An observer is a client that opens with an observer's token. It has no channels and no camera. The desktop applies
+ * the input of one end at a time, discards the others', and calls `handle_input_reset` at each handover. */
+
+/** Client only. Sets `*permissions` to an observer's, or to all for the user's client. */
+VUORA_API vuora_status vuora_get_permissions(vuora_session* session, uint32_t* permissions);
+/** Observer only, with VUORA_PERMISSION_INPUT. Takes the input, or returns it to the user. Until
+ *  `handle_input_ownership` confirms the former, vuora_send_input fails with VUORA_ERROR_NOT_PERMITTED. */
+VUORA_API vuora_status vuora_request_input(vuora_session* session, bool is_requested);
+/** Desktop only. Gives the input to a present observer that has the permission, or with 0 to the user. */
+VUORA_API vuora_status vuora_set_input_owner(vuora_session* session, uint64_t observer_id);
 
 /* Reliable channels are ordered two-way byte streams that use the capacity that video leaves. Each byte arrives exactly
  * once, also across a failover. If the other end restarts or another device takes over, a channel that was in use fails

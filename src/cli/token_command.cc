@@ -29,7 +29,12 @@ CommandAction define_token_options(CLI::App& command) {
   CLI::Option* session = add_integer_option<SessionId>(subject, "--session", request.session_id, "Issue new tokens");
   add_path_option(subject, "--renew", options->renewal_file, "Renew the token in this file");
   command.add_option("--account", request.account, "Account that the ledger records the session to")->needs(session);
-  add_enum_option<Role>(command, "--role", request.role, "Issue only this end's token")->needs(session);
+  add_enum_option<TokenRole>(command, "--role", request.role, "Issue only this end's token")->needs(session);
+  command.add_option("--name", request.name, "Observer's name, which the desktop and the audit log get")
+      ->needs(session);
+  command
+      .add_option("--permissions", request.permissions, "Observer's permissions: watch,listen,input; default: watch")
+      ->needs(session);
   add_integer_option<std::uint32_t>(command, "--weight", request.weight, "Weight of the fair share")->needs(session);
   command.add_option("--max-mbps", request.max_mbps, "Limit on the wire rate to the client")
       ->check(CLI::Range(kMinRateLimit.to_mbps(), kMaxRateLimit.to_mbps()))
@@ -40,7 +45,7 @@ CommandAction define_token_options(CLI::App& command) {
   add_path_option(command, "--key-file", options->key_file, "Sign with this cluster key file, without a gateway")
       ->needs(session);
   add_path_option(command, "--output-directory", options->output_directory,
-                  "Write desktop.token and client.token here, and do not print them");
+                  "Write each token as ROLE.token here, and do not print them");
   options->add_options(command);
   return [options] { return run_token_command(*options); };
 }

@@ -49,6 +49,15 @@ DesktopConfig = define_structure(
     handle_input_reset=c_void_p,
 )
 ClientConfig = define_structure(session=SessionConfig, handle_frame=FrameHandler, unused_handlers=c_void_p * 2)
+ObserverState = define_structure(
+    struct_size=c_size_t, id=c_uint64, name=c_char_p, permissions=c_uint32, is_present=c_bool, has_input=c_bool
+)
+ObserverHandler = CFUNCTYPE(None, c_void_p, POINTER(ObserverState))
+Options = define_structure(struct_size=c_size_t, unused_members=c_void_p * 8, handle_observer=ObserverHandler)
+
+
+def create_observer_options(handle_observer):
+    return Options(ctypes.sizeof(Options), handle_observer=ObserverHandler(handle_observer))
 
 
 @functools.cache
@@ -57,7 +66,7 @@ def load_library():
 
 
 class Endpoint:
-    def __init__(self, role, token, gateways, config, secret=None):
+    def __init__(self, role, token, gateways, config, secret=None, options=None):
         self.token = token
         self.gateway_id = None
         self.refusal_cause = None
@@ -73,6 +82,9 @@ class Endpoint:
         audio_handler = config.session.handle_audio
         config.session = SessionConfig(token.encode(), address_array, len(addresses), None, *handlers, audio_handler)
         suffix, arguments = ("_with_secret", (secret, c_size_t(len(secret)))) if secret else ("", ())
+        if options:
+            self.options = options
+            suffix, arguments = "_with_options", (byref(options),)
         assert load_library()[f"vuora_open_{role}{suffix}"](byref(config), *arguments, byref(self.handle)) == 0
 
     def handle_event(self, _, event):
@@ -97,7 +109,7 @@ class Endpoint:
 class LiveSession:
     """Streams frames of a constant size, whatever the rate target."""
 
-    def __init__(self, tokens, gateways, frame_size, secrets=(None, None)):
+    def __init__(self, tokens, gateways, frame_size, secrets=(None, None), desktop_options=None):
         self.keyframe_count = 0
         self.shown_count = 0
         self.keyframe_granted = threading.Event()
@@ -106,7 +118,7 @@ class LiveSession:
         self.inputs = []
         desktop_config.handle_input = InputHandler(lambda _, *data: self.inputs.append(ctypes.string_at(*data)))
         client_config = ClientConfig(handle_frame=FrameHandler(self.handle_frame))
-        self.desktop = Endpoint("desktop", tokens[0]["token"], gateways, desktop_config, secrets[0])
+        self.desktop = Endpoint("desktop", tokens[0]["token"], gateways, desktop_config, secrets[0], desktop_options)
         self.client = Endpoint("client", tokens[1]["token"], gateways, client_config, secrets[1])
         self.encoder = threading.Thread(target=self.submit_frames, args=(bytes(frame_size),))
         self.encoder.start()

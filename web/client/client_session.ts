@@ -5,6 +5,7 @@ import {
   CHANNEL_COUNT,
   type FrameOutcome,
   MAX_MONITOR_COUNT,
+  type Permissions,
   type SessionHandlers,
   type SessionOptions,
   type SessionStatistics,
@@ -139,6 +140,15 @@ export class ClientSession {
     return this.#callWorker("submitCameraFrame", copyData(data), isKeyframe, convertCaptureTime(captureTimeMs));
   }
 
+  async getPermissions(): Promise<Permissions> {
+    return this.#callWorker("getPermissions");
+  }
+
+  /** An observer takes the input, or returns it. Until `handleInputOwnership`, its input rejects with `not_permitted`. */
+  async requestInput(isRequested: boolean): Promise<void> {
+    return this.#callWorker("requestInput", isRequested);
+  }
+
   /** The decoder of one monitor, or of all, has failed: its frames are `reference_lost` until the requested keyframe. */
   async requestKeyframe(monitorId?: number): Promise<void> {
     if (monitorId !== undefined) requireInteger("monitorId", monitorId, MAX_MONITOR_COUNT - 1);
@@ -219,7 +229,9 @@ export class ClientSession {
     if (message.type === "event") {
       const delayMs = Math.max(getSharedTime() - message.sendTimeMs, 0);
       if (message.handler === "handleFrame") (message.parameters[0] as FrameOutcome).ageMs += delayMs;
-      if (message.handler === "handleAudio") (message.parameters[2] as number) += delayMs;
+      if (message.handler === "handleAudio" || message.handler === "handleUserAudio") {
+        (message.parameters[2] as number) += delayMs;
+      }
       const handler = this.#handlers[message.handler];
       if (handler !== undefined) Reflect.apply(handler, this.#handlers, message.parameters);
       return;

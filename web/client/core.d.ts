@@ -1,6 +1,14 @@
 // The WebAssembly module that web/wasm/browser_client.cc defines.
 
-import type { Bytes, CameraTarget, ErrorCode, SessionState, SessionStatistics, ViewerMessage } from "./types.js";
+import type {
+  Bytes,
+  CameraTarget,
+  ErrorCode,
+  Permissions,
+  SessionState,
+  SessionStatistics,
+  ViewerMessage,
+} from "./types.js";
 
 export type Result<Value> = { value: Value; code?: undefined } | { code: ErrorCode; message: string };
 
@@ -34,6 +42,8 @@ export interface CoreObserver {
   handleCursor(data: Bytes): void;
   handleCursorShape(data: Bytes): void;
   handleAudio(index: number, data: Bytes, ageMs: number): void;
+  handleUserAudio(index: number, data: Bytes, ageMs: number): void;
+  handleInputOwnership(hasInput: boolean): void;
   handleChannel(channel: number): void;
   handleInputUnconfirmed(firstIndex: number, eventCount: number): void;
   handleTokenExpiring(): void;
@@ -59,6 +69,8 @@ export interface CoreClient extends TransportHandlers {
   sendAudio(data: Uint8Array, ageMs: number): Result<void>;
   getCameraTarget(): Result<CameraTarget>;
   submitCameraFrame(data: Uint8Array, isKeyframe: boolean, ageMs: number): Result<number>;
+  getPermissions(): Result<Permissions>;
+  requestInput(isRequested: boolean): Result<void>;
   requestKeyframe(): Result<void>;
   requestMonitorKeyframe(monitorId: number): Result<void>;
   setMaxFrameRate(framesPerSecond: number): Result<void>;

@@ -41,6 +41,9 @@ export interface CameraTarget {
   keyframeBudget: number;
 }
 
+/** The user's client has all. `user` stands for channels and the camera, which no observer has. */
+export type Permissions = Record<"watch" | "listen" | "input" | "user", boolean>;
+
 export interface AudioStatistics {
   /** The frames that arrived. */
   count: number;
@@ -94,6 +97,10 @@ export interface SessionHandlers {
   handleCursorShape?: (data: Bytes) => void;
   /** A gap in `index` is a lost frame. For lip sync, compare `ageMs` with that of video frames. */
   handleAudio?: (index: number, data: Bytes, ageMs: number) => void;
+  /** For an observer: the same for the audio that the user's client sends. */
+  handleUserAudio?: (index: number, data: Bytes, ageMs: number) => void;
+  /** This end has gained or lost the input. At first the user's client has it, and an observer has not. */
+  handleInputOwnership?: (hasInput: boolean) => void;
   /** Bytes of `channel` have arrived or were acknowledged, or it was reset. */
   handleChannel?: (channel: number) => void;
   /** These input events may or may not have been applied, and are never sent again. */
@@ -103,7 +110,7 @@ export interface SessionHandlers {
 }
 
 export interface SessionOptions extends SessionHandlers {
-  /** The client's token. It is sent to no server: the handshake only proves that the page has it. */
+  /** A client's or an observer's token. It is sent to no server: the handshake only proves that the page has it. */
   token: string;
   /** `wss://HOST:PORT` of client ports, or `ws://` on loopback. One live gateway tells the session the rest. */
   gateways: readonly string[];
@@ -114,7 +121,7 @@ export interface SessionOptions extends SessionHandlers {
 }
 
 /** `channel_reset`: the other end restarted or was replaced, and the next call starts a new stream. */
-export type ErrorCode = "invalid_argument" | "queue_full" | "closed" | "channel_reset" | "system";
+export type ErrorCode = "invalid_argument" | "queue_full" | "closed" | "channel_reset" | "not_permitted" | "system";
 
 export class VuoraError extends Error {
   override readonly name = "VuoraError";

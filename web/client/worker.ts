@@ -35,6 +35,8 @@ const observer: CoreObserver = {
   handleCursor: (view) => sendEvent("handleCursor", [view.slice()]),
   handleCursorShape: (view) => sendEvent("handleCursorShape", [view.slice()]),
   handleAudio: (index, view, ageMs) => sendEvent("handleAudio", [index, view.slice(), ageMs]),
+  handleUserAudio: (index, view, ageMs) => sendEvent("handleUserAudio", [index, view.slice(), ageMs]),
+  handleInputOwnership: (hasInput) => sendEvent("handleInputOwnership", [hasInput]),
   handleChannel: (channel) => sendEvent("handleChannel", [channel]),
   handleInputUnconfirmed: (firstIndex, eventCount) => sendEvent("handleInputUnconfirmed", [firstIndex, eventCount]),
   handleTokenExpiring: () => sendEvent("handleTokenExpiring", []),
@@ -80,6 +82,8 @@ const methods: { [Name in MethodName]: MaybeAsync<WorkerMethods[Name]> } = {
   getCameraTarget: () => finishCall(client.getCameraTarget()),
   submitCameraFrame: (data, isKeyframe, captureTimeMs) =>
     finishCall(client.submitCameraFrame(data, isKeyframe, getSharedTime() - captureTimeMs)),
+  getPermissions: () => finishCall(client.getPermissions()),
+  requestInput: (isRequested) => finishCall(client.requestInput(isRequested)),
   requestKeyframe: (monitorId) =>
     finishCall(monitorId === undefined ? client.requestKeyframe() : client.requestMonitorKeyframe(monitorId)),
   setMaxFrameRate: (framesPerSecond) => finishCall(client.setMaxFrameRate(framesPerSecond)),

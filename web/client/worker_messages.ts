@@ -1,6 +1,14 @@
 // The messages between a ClientSession and its worker.
 
-import type { Bytes, CameraTarget, ErrorCode, SessionHandlers, SessionStatistics, ViewerMessage } from "./types.js";
+import type {
+  Bytes,
+  CameraTarget,
+  ErrorCode,
+  Permissions,
+  SessionHandlers,
+  SessionStatistics,
+  ViewerMessage,
+} from "./types.js";
 
 export interface WorkerMethods {
   openSession(
@@ -16,6 +24,8 @@ export interface WorkerMethods {
   sendAudio(data: Uint8Array, captureTimeMs: number): void;
   getCameraTarget(): CameraTarget;
   submitCameraFrame(data: Uint8Array, isKeyframe: boolean, captureTimeMs: number): number;
+  getPermissions(): Permissions;
+  requestInput(isRequested: boolean): void;
   requestKeyframe(monitorId: number | undefined): void;
   setMaxFrameRate(framesPerSecond: number): void;
   setLateFrameDisplay(isEnabled: boolean): void;

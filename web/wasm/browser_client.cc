@@ -9,6 +9,7 @@
 #include "core/base/error.h"
 #include "core/base/invariant.h"
 #include "core/protocol/codec.h"
+#include "core/session/endpoint/observer_access.h"
 #include "core/session/endpoint/reliable_channels.h"
 #include "js_observer.h"
 #include "media/input_event.h"
@@ -24,6 +25,12 @@ struct CodedError : std::runtime_error {
   const char* code;
 };
 
+const char* get_error_code(const std::exception& error) {
+  if (const auto* coded_error = dynamic_cast<const CodedError*>(&error)) return coded_error->code;
+  if (dynamic_cast<const PermissionError*>(&error) != nullptr) return "not_permitted";
+  return dynamic_cast<const InputError*>(&error) != nullptr ? "invalid_argument" : "system";
+}
+
 /// Returns a Result of core.d.ts. A JavaScript exception would leave WebAssembly's stack pointer unrestored.
 JsValue capture_result(const auto& function) {
   JsValue result = JsValue::object();
@@ -34,9 +41,7 @@ JsValue capture_result(const auto& function) {
       result.set("value", function());
     }
   } catch (const std::exception& error) {
-    const auto* coded_error = dynamic_cast<const CodedError*>(&error);
-    const bool is_input_error = dynamic_cast<const InputError*>(&error) != nullptr;
-    result.set("code", coded_error != nullptr ? coded_error->code : is_input_error ? "invalid_argument" : "system");
+    result.set("code", get_error_code(error));
     result.set("message", error.what());
   }
   return result;
@@ -166,12 +171,15 @@ class BrowserClient {
   }
 
   JsValue send_audio(const std::string& data, double age_ms) {
-    return capture_result(
-        [&] { get_open_session().send_audio(view_as_bytes(data), convert_age(age_ms), get_browser_time()); });
+    return capture_result([&] {
+      require_input_permission(get_open_session());
+      session_->send_audio(view_as_bytes(data), convert_age(age_ms), get_browser_time());
+    });
   }
 
   JsValue get_camera_target() {
     return capture_result([&] {
+      require_user(*session_, "camera");
       const CameraTarget target = get_open_session().get_camera_target(get_browser_time());
       JsValue result = JsValue::object();
       result.set("bitsPerSecond", std::floor(target.rate.bytes_per_second * 8));
@@ -182,8 +190,28 @@ class BrowserClient {
 
   JsValue submit_camera_frame(const std::string& data, bool is_keyframe, double age_ms) {
     return capture_result([&] {
+      require_user(*session_, "camera");
       const CameraFrame frame{view_as_bytes(data), convert_age(age_ms), is_keyframe};
       return static_cast<double>(get_open_session().submit_camera_frame(frame, get_browser_time()));
+    });
+  }
+
+  JsValue get_permissions() {
+    return capture_result([&] {
+      const TokenClaims& claims = session_->get_claims();
+      JsValue result = JsValue::object();
+      for (const Permission permission : kEnumValues<Permission>) {
+        result.set(std::string(get_enum_name(permission)), claims.has_permission(permission));
+      }
+      result.set("user", !claims.observer);
+      return result;
+    });
+  }
+
+  JsValue request_input(bool is_requested) {
+    return capture_result([&] {
+      check_input_request(get_open_session());
+      session_->request_input(is_requested, get_browser_time());
     });
   }
 
@@ -205,6 +233,7 @@ class BrowserClient {
 
   JsValue write_channel(std::uint32_t channel, const std::string& data) {
     return capture_result([&] {
+      require_user(*session_, "channels");
       return require_stream(
           get_open_session().get_channels()->write_bytes(channel, view_as_bytes(data), get_browser_time()));
     });
@@ -275,7 +304,8 @@ class BrowserClient {
   }
 
   double send_input_bytes(ByteView bytes) {
-    const std::optional<std::uint64_t> index = get_open_session().send_input(bytes, get_browser_time());
+    require_input_ownership(get_open_session());
+    const std::optional<std::uint64_t> index = session_->send_input(bytes, get_browser_time());
     if (!index) throw CodedError("queue_full", "the queue of unacknowledged input events is full");
     return static_cast<double>(*index);
   }
@@ -306,6 +336,8 @@ EMSCRIPTEN_BINDINGS(vuora) {
       .function("sendAudio", &BrowserClient::send_audio)
       .function("getCameraTarget", &BrowserClient::get_camera_target)
       .function("submitCameraFrame", &BrowserClient::submit_camera_frame)
+      .function("getPermissions", &BrowserClient::get_permissions)
+      .function("requestInput", &BrowserClient::request_input)
       .function("requestKeyframe", &BrowserClient::request_keyframe)
       .function("requestMonitorKeyframe", &BrowserClient::request_monitor_keyframe)
       .function("setMaxFrameRate", &BrowserClient::set_max_frame_rate)

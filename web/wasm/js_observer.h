@@ -22,6 +22,15 @@ class JsObserver final : public ClientObserver {
                          to_milliseconds(frame.age));
   }
 
+  void handle_user_audio(const AudioFrame& frame, Timestamp /*now*/) override {
+    observer_.call<void>("handleUserAudio", static_cast<double>(frame.index), view_as_js_array(frame.payload),
+                         to_milliseconds(frame.age));
+  }
+
+  void handle_input_ownership(bool has_input, Timestamp /*now*/) override {
+    observer_.call<void>("handleInputOwnership", has_input);
+  }
+
   void handle_channel_change(std::uint32_t channel, Timestamp /*now*/) override {
     observer_.call<void>("handleChannel", channel);
   }

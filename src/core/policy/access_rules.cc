@@ -48,11 +48,12 @@ const KeyState* find_key_state(const std::vector<KeyState>& keys, std::uint32_t 
 AccessDecision decide_access(const TokenClaims& claims, const std::vector<KeyState>& keys, const PolicyTable& table,
                              WallTime wall_time, Timestamp now) {
   const PolicyVersion version = get_policy_version(claims);
+  const SessionId user_session_id = claims.get_user_session_id();
   const std::optional<PolicyEntry> weight_change = table.find_entry(PolicyKind::session_weight, claims.session_id);
-  const std::optional<PolicyEntry> end = table.find_entry(PolicyKind::session_end, claims.session_id);
+  const std::optional<PolicyEntry> end = table.find_entry(PolicyKind::session_end, user_session_id);
   std::int64_t end_time_ns = end ? end->time_ns : 0;
   if (end && is_derived_from_issue_time(version)) {
-    const auto offline_end = table.find_entry(PolicyKind::offline_token_end, claims.session_id);
+    const auto offline_end = table.find_entry(PolicyKind::offline_token_end, user_session_id);
     end_time_ns = std::max(end_time_ns, offline_end ? offline_end->time_ns : 0);
   }
   const KeyState* key = find_key_state(keys, claims.key_id);
@@ -65,11 +66,17 @@ AccessDecision decide_access(const TokenClaims& claims, const std::vector<KeySta
     decision.accepts_handovers = is_key_valid && start_time > wall_time - kRefusedHandoverPeriod &&
                                  start_time < wall_time + kRefusedHandoverPeriod;
   };
-  if (const std::optional<PolicyEntry> revocation =
-          table.find_entry(PolicyKind::session_revocation, claims.session_id)) {
+  std::optional<PolicyEntry> revocation = table.find_entry(PolicyKind::session_revocation, user_session_id);
+  if (!revocation && claims.observer) revocation = table.find_entry(PolicyKind::session_revocation, claims.session_id);
+  // No later token reuses an observer's id, so its end applies whatever the token's version.
+  const std::optional<PolicyEntry> observer_end =
+      claims.observer ? table.find_entry(PolicyKind::session_end, claims.session_id) : std::nullopt;
+  if (revocation) {
     refuse_access(CloseReason::session_revoked, revocation->get_time());
   } else if (end && end_time_ns > version.end_time_ns) {
     refuse_access(CloseReason::session_ended, end->get_time());
+  } else if (observer_end) {
+    refuse_access(CloseReason::session_ended, observer_end->get_time());
   } else if (!is_key_valid) {
     decision.refusal = CloseReason::key_retired;
   } else if (claims.expiry_time <= wall_time || claims.issue_time < table.find_expiry_horizon()) {

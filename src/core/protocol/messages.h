@@ -12,6 +12,7 @@
 #include "core/protocol/forwarded_messages.h"
 #include "core/protocol/heartbeat.h"
 #include "core/protocol/message_variant.h"
+#include "core/protocol/observer.h"
 #include "core/protocol/rate_messages.h"
 #include "core/protocol/signed_checkpoint.h"
 
@@ -269,12 +270,27 @@ struct FinalCheckpoint {
   GatewayRecord record;
 };
 
-using DesktopToGateway = MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat,
-                                        FrameHeader, CursorUpdate, LossNotice, Activate, DetachClient,
-                                        ReservationRequest, FrameOffer, DeferredMessage, ReferralRequest, OpenMonitors>;
-using GatewayToDesktop = MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate,
-                                        FinalCheckpoint, KeyframeGrant, LossNotice, MoveRequest, HelloRequest,
-                                        ResumptionToken, ReservationAnswer, FrameRequest, RenewalRequest, Referral>;
+/// Asks a desktop to serve an observer that waits at this gateway. It is repeated until the desktop has connected with
+/// `token`. On the observer's own session, it renews that token.
+struct ObserverInvitation {
+  std::string token;
+  std::vector<GatewayAddresses> gateways;  // As in Membership.
+};
+
+/// A desktop's answer to an invitation that it does not accept. The gateway passes it to the observer.
+struct ObserverRefusal {
+  SessionId observer_id = 0;
+  ObserverRefusalReason reason = ObserverRefusalReason::observers_disabled;
+};
+
+using DesktopToGateway =
+    MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat, FrameHeader, CursorUpdate,
+                   LossNotice, Activate, DetachClient, ReservationRequest, FrameOffer, DeferredMessage, ReferralRequest,
+                   OpenMonitors, ObserverRefusal>;
+using GatewayToDesktop =
+    MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate, FinalCheckpoint,
+                   KeyframeGrant, LossNotice, MoveRequest, HelloRequest, ResumptionToken, ReservationAnswer,
+                   FrameRequest, RenewalRequest, Referral, ObserverInvitation>;
 
 // Client and gateway.
 
@@ -343,7 +359,7 @@ using ClientToGateway = MessageVariant<Hello, Close, TokenRenewal, LedgerHandove
                                        CheckpointReceipt, AddressRequest>;
 /// Loss notices use the stream only before Close, for the frames that the client has not acknowledged.
 using GatewayToClient = MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice, HelloRequest,
-                                       SignedCheckpoint, ResumptionToken, RenewalRequest, Referral>;
+                                       SignedCheckpoint, ResumptionToken, RenewalRequest, Referral, ObserverRefusal>;
 using ClientDatagramMessage = MessageVariant<ClientStatus, PeerMessage, ClientRecord>;
 using GatewayDatagramMessage = MessageVariant<ClientEcho, PeerMessage, CursorUpdate, LossNotice, LossProbe>;
 

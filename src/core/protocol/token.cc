@@ -17,6 +17,22 @@ namespace {
 /// Versions the text format, and lets secret scanners recognize a token.
 constexpr std::string_view kTokenPrefix = "vuora1_";
 
+std::optional<std::string> find_observer_error(const ObserverClaims& observer, SessionId session_id) {
+  if (observer.name.size() > kMaxObserverNameSize) {
+    return fmt::format("name must have at most {} bytes, got {}", kMaxObserverNameSize, observer.name.size());
+  }
+  if (std::ranges::any_of(observer.name, [](unsigned char byte) { return byte < ' ' || byte == 0x7f; })) {
+    return "name must have no control characters";
+  }
+  if (observer.permissions.bits == 0 || observer.permissions.bits > Permissions::kAllBits) {
+    return "permissions must be one or more of watch, listen and input";
+  }
+  if (session_id == 0 || session_id == observer.observed_session_id) {
+    return "an observer's id must differ from 0 and from that of the observed session";
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> find_claim_error(const TokenClaims& claims) {
   if (claims.account.size() > kMaxAccountSize) {
     return fmt::format("account must have at most {} bytes, got {}", kMaxAccountSize, claims.account.size());
@@ -30,11 +46,12 @@ std::optional<std::string> find_claim_error(const TokenClaims& claims) {
     return fmt::format("max_mbps must be from {} to {}, got {}", kMinRateLimit.to_mbps(), kMaxRateLimit.to_mbps(),
                        claims.max_rate->to_mbps());
   }
-  return std::nullopt;
+  return claims.observer ? find_observer_error(*claims.observer, claims.session_id) : std::nullopt;
 }
 
 /// The encoded form of TokenClaims. Its times are plain integers, because the decoder limits a WallTime to the year
 /// 2043. Nothing, an admission time, or a 0 and ExtendedClaims follows it. A preferred zone's hash may follow those.
+/// In an observer's token, kObserverMarker, ExtendedClaims and ObserverExtension follow it.
 struct EncodedClaims {
   std::uint32_t key_id;
   SessionId session_id;
@@ -52,6 +69,13 @@ struct ExtendedClaims {
   std::optional<PolicyVersion> policy_version;
 };
 
+constexpr std::int64_t kObserverMarker = -2;
+
+struct ObserverExtension {
+  std::optional<std::uint32_t> preferred_zone_hash;
+  ObserverClaims observer;
+};
+
 /// The identity of a token with sealed claims. That of any other token is its encoded claims.
 struct SealedIdentity {
   static constexpr std::uint8_t kMarker = 0x7f;
@@ -64,17 +88,14 @@ struct SealedIdentity {
   ByteView sealed_claims;
 };
 
-/// Sealed claims are a salt, then these under a key derived from the salt. The padding hides the claims' size.
-struct PaddedClaims {
-  static constexpr std::size_t kSize = 152;
-
-  std::uint8_t size = 0;
-  std::array<std::uint8_t, kSize> bytes{};
-};
-
+// Sealed claims are a salt, then the claims' size in one byte and the padded claims, under a key derived from the salt.
 constexpr std::size_t kClaimsSaltSize = 16;
-constexpr std::size_t kSealedClaimsSize = kClaimsSaltSize + sizeof(PaddedClaims) + kAeadTagSize;
-using PaddedClaimsBytes = std::array<std::uint8_t, sizeof(PaddedClaims)>;
+constexpr std::size_t kSealedClaimsSize = kClaimsSaltSize + 1 + 152 + kAeadTagSize;
+constexpr std::size_t kSealedObserverClaimsSize = kSealedClaimsSize + 80;
+
+constexpr std::size_t get_sealed_claims_size(bool is_observer) {
+  return is_observer ? kSealedObserverClaimsSize : kSealedClaimsSize;
+}
 
 AeadCipher create_claims_cipher(const ClusterKey& key, ByteView sealed_claims) {
   return {derive_secret(key.secret, "vuora claims key", sealed_claims.first(kClaimsSaltSize)), 0};
@@ -83,23 +104,21 @@ AeadCipher create_claims_cipher(const ClusterKey& key, ByteView sealed_claims) {
 /// The salt is a MAC of the claims, so no key seals two different plaintexts, and no random source is needed.
 ByteVector seal_claims(const ClusterKey& key, const TokenClaims& claims) {
   const ByteVector encoded = encode_claims(claims);
-  PaddedClaims padded;
-  for (const std::uint8_t byte : encoded) padded.bytes.at(padded.size++) = byte;
-  ByteVector sealed(kSealedClaimsSize);
+  ByteVector sealed(get_sealed_claims_size(claims.observer.has_value()));
+  ByteVector padded(sealed.size() - kClaimsSaltSize - kAeadTagSize);
+  for (const std::uint8_t byte : encoded) padded.at(++padded.front()) = byte;
   std::copy_n(derive_secret(key.secret, "vuora claims salt", encoded).begin(), kClaimsSaltSize, sealed.begin());
-  create_claims_cipher(key, sealed)
-      .seal_message(0, {}, std::bit_cast<PaddedClaimsBytes>(padded), &sealed[kClaimsSaltSize]);
+  create_claims_cipher(key, sealed).seal_message(0, {}, padded, &sealed[kClaimsSaltSize]);
   return sealed;
 }
 
 std::optional<TokenClaims> open_claims(const ClusterKey& key, ByteView sealed) {
-  PaddedClaimsBytes plaintext{};
-  if (sealed.size() != kSealedClaimsSize ||
-      !create_claims_cipher(key, sealed).open_message(0, {}, sealed.subspan(kClaimsSaltSize), plaintext.data())) {
+  if (sealed.size() != kSealedClaimsSize && sealed.size() != kSealedObserverClaimsSize) return std::nullopt;
+  ByteVector padded(sealed.size() - kClaimsSaltSize - kAeadTagSize);
+  if (!create_claims_cipher(key, sealed).open_message(0, {}, sealed.subspan(kClaimsSaltSize), padded.data())) {
     return std::nullopt;
   }
-  const auto padded = std::bit_cast<PaddedClaims>(plaintext);
-  return padded.size <= PaddedClaims::kSize ? decode_claims(std::span(padded.bytes).first(padded.size)) : std::nullopt;
+  return padded.front() < padded.size() ? decode_claims(std::span(padded).subspan(1, padded.front())) : std::nullopt;
 }
 
 std::optional<SealedIdentity> decode_sealed_identity(ByteView identity) {
@@ -116,7 +135,11 @@ ByteVector encode_token_body(const TokenClaims& claims, const ByteVector& sealed
   ExtendedClaims extended{
       .max_rate = claims.max_rate, .sealed_claims = sealed_claims, .policy_version = claims.policy_version};
   if (claims.admission_time) extended.admission_time_ns = claims.admission_time->time_since_epoch().count();
-  if (claims.max_rate || claims.policy_version || claims.preferred_zone_hash || !sealed_claims.empty()) {
+  if (claims.observer) {
+    encode_value(kObserverMarker, bytes);
+    encode_value(extended, bytes);
+    encode_value(ObserverExtension{claims.preferred_zone_hash, *claims.observer}, bytes);
+  } else if (claims.max_rate || claims.policy_version || claims.preferred_zone_hash || !sealed_claims.empty()) {
     encode_value(0, bytes);
     encode_value(extended, bytes);
     if (claims.preferred_zone_hash) encode_value(*claims.preferred_zone_hash, bytes);
@@ -132,9 +155,16 @@ std::optional<Token> decode_token_body(ByteView bytes) {
   const std::optional<EncodedClaims> encoded = decoder.decode_value<EncodedClaims>();
   std::optional<ExtendedClaims> extended = ExtendedClaims{};
   std::optional<std::uint32_t> zone_hash;
+  std::optional<ObserverClaims> observer;
   if (!decoder.get_remaining_bytes().empty()) {
     extended->admission_time_ns = decoder.decode_value<std::int64_t>().value_or(-1);
-    if (extended->admission_time_ns == 0) {
+    if (extended->admission_time_ns == kObserverMarker) {
+      extended = decoder.decode_value<ExtendedClaims>();
+      std::optional<ObserverExtension> extension = decoder.decode_value<ObserverExtension>();
+      if (!extension) return std::nullopt;
+      zone_hash = extension->preferred_zone_hash;
+      observer = std::move(extension->observer);
+    } else if (extended->admission_time_ns == 0) {
       extended = decoder.decode_value<ExtendedClaims>();
       if (!decoder.get_remaining_bytes().empty()) {
         zone_hash = decoder.decode_value<std::uint32_t>();
@@ -143,7 +173,8 @@ std::optional<Token> decode_token_body(ByteView bytes) {
     }
   }
   if (!encoded || !extended || extended->admission_time_ns.value_or(1) <= 0 || !decoder.get_remaining_bytes().empty() ||
-      (!extended->sealed_claims.empty() && extended->sealed_claims.size() != kSealedClaimsSize)) {
+      (!extended->sealed_claims.empty() &&
+       extended->sealed_claims.size() != get_sealed_claims_size(observer.has_value()))) {
     return std::nullopt;
   }
   Token token{.claims = {.key_id = encoded->key_id,
@@ -155,7 +186,8 @@ std::optional<Token> decode_token_body(ByteView bytes) {
                          .expiry_time = WallTime{Duration{encoded->expiry_time_ns}},
                          .max_rate = extended->max_rate,
                          .policy_version = extended->policy_version,
-                         .preferred_zone_hash = zone_hash},
+                         .preferred_zone_hash = zone_hash,
+                         .observer = std::move(observer)},
               .sealed_claims = std::move(extended->sealed_claims)};
   if (extended->admission_time_ns) token.claims.admission_time = WallTime{Duration{*extended->admission_time_ns}};
   if (find_claim_error(token.claims)) return std::nullopt;
@@ -165,13 +197,14 @@ std::optional<Token> decode_token_body(ByteView bytes) {
 /// A token that is cut 32 bytes after its EncodedClaims has the start of ExtendedClaims in place of a pre-shared key.
 bool is_start_of_extended_claims(ByteView bytes) {
   struct Start {
-    std::uint8_t marker;
+    std::int64_t marker;
     std::optional<std::int64_t> admission_time_ns;
     std::optional<WireRate> max_rate;
     std::size_t sealed_claims_size;
   };
   const std::optional<Start> start = Decoder(bytes).decode_value<Start>();
-  return start && start->marker == 0 && start->sealed_claims_size == kSealedClaimsSize;
+  return start && (start->marker == 0 || start->marker == kObserverMarker) &&
+         start->sealed_claims_size == get_sealed_claims_size(start->marker != 0);
 }
 
 Secret derive_pre_shared_key(const ClusterKey& key, const TokenClaims& claims) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "core/protocol/aead.h"
+#include "core/protocol/observer.h"
 #include "core/protocol/types.h"
 
 namespace vuora {
@@ -43,6 +44,18 @@ struct TokenClaims {
   std::optional<PolicyVersion> policy_version;
   /// The compute_zone_hash of the zone in which the session starts if it can. A name would not fit the sealed claims.
   std::optional<std::uint32_t> preferred_zone_hash;
+  /// Set for both ends of an observer's session. A gateway issues the desktop's token from the observer's.
+  std::optional<ObserverClaims> observer;
+
+  /// Returns the id of the session whose desktop this token reaches, and whose ranking of gateways it shares.
+  [[nodiscard]] SessionId get_user_session_id() const { return observer ? observer->observed_session_id : session_id; }
+  /// Returns `desktop`, `client` or `observer`.
+  [[nodiscard]] std::string_view get_role_name() const {
+    return observer && role == Role::client ? "observer" : get_enum_name(role);
+  }
+  [[nodiscard]] bool has_permission(Permission permission) const {
+    return !observer || observer->permissions.contains(permission);
+  }
 
   bool operator==(const TokenClaims&) const = default;
 };

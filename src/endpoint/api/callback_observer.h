@@ -6,6 +6,7 @@
 
 #include "core/session/endpoint/client_session.h"
 #include "core/session/endpoint/desktop_session.h"
+#include "core/session/endpoint/observed_desktop.h"
 #include "core/session/endpoint/reliable_channels.h"
 #include "vuora/vuora.h"
 
@@ -32,6 +33,39 @@ static_assert(convert_state(SessionState::connecting) == VUORA_STATE_CONNECTING 
           .size = outcome.payload.size(),
           .is_keyframe = outcome.is_keyframe,
           .age_ns = outcome.age.count()};
+}
+
+[[nodiscard]] inline vuora_audio_frame convert_audio_frame(const AudioFrame& frame) {
+  return {.struct_size = sizeof(vuora_audio_frame),
+          .index = frame.index,
+          .data = frame.payload.data(),
+          .size = frame.payload.size(),
+          .age_ns = frame.age.count()};
+}
+
+/// `options.handle_observer` must be set.
+[[nodiscard]] inline ObserverOptions convert_observer_options(const vuora_session_options& options, void* user_data) {
+  ObserverOptions result{
+      .handle_change = [callback = options.handle_observer, user_data](const ObserverState& state, Timestamp /*now*/) {
+        const vuora_observer observer{.struct_size = sizeof(vuora_observer),
+                                      .id = state.id,
+                                      .name = state.claims.name.c_str(),
+                                      .permissions = state.claims.permissions.bits,
+                                      .is_present = state.is_present,
+                                      .has_input = state.has_input};
+        callback(user_data, &observer);
+      }};
+  if (options.handle_observer_audio != nullptr) {
+    result.handle_audio = [callback = options.handle_observer_audio, user_data](
+                              SessionId observer_id, const AudioFrame& frame, Timestamp /*now*/) {
+      const vuora_audio_frame converted_frame = convert_audio_frame(frame);
+      callback(user_data, observer_id, &converted_frame);
+    };
+  }
+  if (const std::size_t budget = options.min_observer_keyframe_budget; budget > 0) {
+    result.min_keyframe_budget = {static_cast<std::int64_t>(std::min<std::size_t>(budget, VUORA_MAX_FRAME_SIZE))};
+  }
+  return result;
 }
 
 /// The callback that vuora_set_channel_callback sets. It remembers the changes that occur while there is none.
@@ -79,11 +113,7 @@ class CallbackObserver : public Observer {
   void handle_token_expiring(Timestamp /*now*/) override { invoke_callback(config_.session.handle_token_expiring); }
 
   void handle_audio(const AudioFrame& frame, Timestamp /*now*/) override {
-    const vuora_audio_frame converted_frame{.struct_size = sizeof(vuora_audio_frame),
-                                            .index = frame.index,
-                                            .data = frame.payload.data(),
-                                            .size = frame.payload.size(),
-                                            .age_ns = frame.age.count()};
+    const vuora_audio_frame converted_frame = convert_audio_frame(frame);
     if (options_.handle_audio_frame != nullptr) {
       invoke_callback(options_.handle_audio_frame, &converted_frame);
     } else {
@@ -170,6 +200,15 @@ class ClientCallbackObserver final : public CallbackObserver<ClientObserver, vuo
 
   void handle_cursor_shape(ByteView shape, Timestamp /*now*/) override {
     invoke_callback(get_options().handle_cursor_shape, shape.data(), shape.size());
+  }
+
+  void handle_user_audio(const AudioFrame& frame, Timestamp /*now*/) override {
+    const vuora_audio_frame converted_frame = convert_audio_frame(frame);
+    invoke_callback(get_options().handle_user_audio, &converted_frame);
+  }
+
+  void handle_input_ownership(bool has_input, Timestamp /*now*/) override {
+    invoke_callback(get_options().handle_input_ownership, has_input);
   }
 
   void handle_input_unconfirmed(std::uint64_t first_index, std::uint64_t event_count, Timestamp /*now*/) override {

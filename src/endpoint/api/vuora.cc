@@ -6,6 +6,7 @@
 #include "core/base/error.h"
 #include "core/base/invariant.h"
 #include "core/protocol/monitors.h"
+#include "core/session/endpoint/observer_access.h"
 #include "endpoint/api/callback_observer.h"
 #include "endpoint/api/session_thread.h"
 #include "endpoint/state_file.h"
@@ -21,6 +22,10 @@ static_assert(VUORA_MAX_FRAME_SIZE == kMaxFrameSize.count && VUORA_MAX_MESSAGE_S
 static_assert(VUORA_CHANNEL_COUNT == kChannelCount && VUORA_CHANNEL_BUFFER_SIZE == kChannelBufferSize);
 static_assert(VUORA_MAX_CURSOR_SHAPE_SIZE == kMaxCursorShapeSize && VUORA_MAX_CAMERA_FRAME_SIZE == kMaxCameraFrameSize);
 static_assert(VUORA_MAX_MONITOR_COUNT == kMaxMonitorCount);
+static_assert(VUORA_MAX_OBSERVER_COUNT == kMaxObserverCount);
+static_assert(Permissions{VUORA_PERMISSION_WATCH}.contains(Permission::watch) &&
+              Permissions{VUORA_PERMISSION_LISTEN}.contains(Permission::listen) &&
+              Permissions{VUORA_PERMISSION_INPUT}.contains(Permission::input));
 
 struct vuora_session {  // NOLINT(readability-identifier-naming): the C API names it.
   Timestamp start_time;
@@ -28,6 +33,7 @@ struct vuora_session {  // NOLINT(readability-identifier-naming): the C API name
   std::unique_ptr<EndpointObserver> observer;
   std::variant<DesktopSession*, ClientSession*> endpoint;  // The loop owns it, so only a task may use it.
   bool handles_monitor_grants = false;
+  ObservedDesktop* observed_desktop = nullptr;  // `endpoint`, if it admits observers.
   SessionStatistics final_statistics;
   ChannelCallback* channel_callback = nullptr;  // Part of `observer`.
   std::shared_ptr<ReliableChannels> channels;
@@ -57,6 +63,7 @@ vuora_status convert_exceptions(const auto& function) noexcept {
   } catch (const std::exception& error) {
     set_last_error(error.what());
     if (const auto* status_error = dynamic_cast<const StatusError*>(&error)) return status_error->status;
+    if (dynamic_cast<const PermissionError*>(&error) != nullptr) return VUORA_ERROR_NOT_PERMITTED;
     return dynamic_cast<const InputError*>(&error) != nullptr ? VUORA_ERROR_INVALID_ARGUMENT : VUORA_ERROR_SYSTEM;
   }
 }
@@ -151,7 +158,7 @@ EndpointConfig convert_config(vuora_session& session, const vuora_session_config
                         .read_suspended_duration = read_suspended_duration};
   if (result.token.claims.role != role) {
     throw InputError("token must have the role " + std::string(get_enum_name(role)) + ", got " +
-                     std::string(get_enum_name(result.token.claims.role)));
+                     std::string(result.token.claims.get_role_name()));
   }
   result.token_age = compute_token_age(result.token);
   result.start_wall_time = get_wall_time();
@@ -308,8 +315,17 @@ vuora_status open_desktop(const vuora_desktop_config* config, const auto& get_op
         (*session)->handles_monitor_grants = options.handle_monitor_grant != nullptr;
         const MonitorMask monitors =
             convert_monitor_mask(**session, create_monitor_mask(std::max(options.monitor_count, 1U)));
-        auto desktop = create_desktop_session(convert_config(**session, config->session, Role::desktop, options),
-                                              encoder, io, observer, now);
+        const EndpointConfig endpoint_config = convert_config(**session, config->session, Role::desktop, options);
+        std::unique_ptr<DesktopSession> desktop;
+        if (options.handle_observer != nullptr) {
+          auto observed_desktop =
+              create_observed_desktop(endpoint_config, encoder,
+                                      convert_observer_options(options, config->session.user_data), io, observer, now);
+          (*session)->observed_desktop = observed_desktop.get();
+          desktop = std::move(observed_desktop);
+        } else {
+          desktop = create_desktop_session(endpoint_config, encoder, io, observer, now);
+        }
         desktop->set_open_monitors(monitors);
         return desktop;
       });
@@ -438,6 +454,7 @@ vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t 
 
 vuora_status vuora_send_input(vuora_session* session, const void* data, size_t size, uint64_t* index) {
   return call_sender(session, [&](ClientSession& client, Timestamp now) {
+    require_input_ownership(client);
     const std::optional<std::uint64_t> event_index = client.send_input(view_data(data, size), now);
     if (!event_index) throw StatusError(VUORA_ERROR_QUEUE_FULL, "the queue of unacknowledged input events is full");
     if (index != nullptr) *index = *event_index;
@@ -449,7 +466,8 @@ vuora_status vuora_send_audio(vuora_session* session, const void* data, size_t s
 }
 
 vuora_status vuora_send_audio_frame(vuora_session* session, const void* data, size_t size, int64_t capture_time_ns) {
-  return call_sender(session, [&](auto& endpoint, Timestamp now) {
+  return call_sender(session, [&]<typename Session>(Session& endpoint, Timestamp now) {
+    if constexpr (std::same_as<Session, ClientSession>) require_input_permission(endpoint);
     endpoint.send_audio(view_data(data, size), convert_capture_time(capture_time_ns, now), now);
   });
 }
@@ -461,6 +479,7 @@ vuora_status vuora_set_cursor_shape(vuora_session* session, const void* data, si
 
 vuora_status vuora_get_camera_target(vuora_session* session, vuora_camera_target* target) {
   return call_sender(session, [&](ClientSession& client, Timestamp now) {
+    require_user(client, "camera");
     const CameraTarget source = client.get_camera_target(now);
     write_sized_struct({.bits_per_second = convert_to_bits_per_second(source.rate),
                         .keyframe_budget = static_cast<std::size_t>(source.keyframe_budget.count)},
@@ -470,6 +489,7 @@ vuora_status vuora_get_camera_target(vuora_session* session, vuora_camera_target
 
 vuora_status vuora_submit_camera_frame(vuora_session* session, const vuora_frame* frame, uint64_t* index) {
   return call_sender(session, [&](ClientSession& client, Timestamp now) {
+    require_user(client, "camera");
     if (require_pointer(frame, "frame")->has_reference)
       throw InputError("a camera frame's has_reference must be false");
     const FrameIndex frame_index = client.submit_camera_frame(
@@ -483,10 +503,33 @@ vuora_status vuora_request_camera_keyframe(vuora_session* session) {
   return call_sender(session, [](DesktopSession& desktop, Timestamp now) { desktop.request_camera_keyframe(now); });
 }
 
+vuora_status vuora_get_permissions(vuora_session* session, uint32_t* permissions) {
+  return call_endpoint(session, [&](ClientSession& client, Timestamp /*now*/) {
+    const std::optional<ObserverClaims>& observer = client.get_claims().observer;
+    *require_pointer(permissions, "permissions") =
+        observer ? observer->permissions.bits : Permissions::kAllBits | VUORA_PERMISSION_USER;
+  });
+}
+
+vuora_status vuora_request_input(vuora_session* session, bool is_requested) {
+  return call_sender(session, [&](ClientSession& client, Timestamp now) {
+    check_input_request(client);
+    client.request_input(is_requested, now);
+  });
+}
+
+vuora_status vuora_set_input_owner(vuora_session* session, uint64_t observer_id) {
+  return call_sender(session, [&](DesktopSession& /*desktop*/, Timestamp now) {
+    if (session->observed_desktop == nullptr) throw InputError("vuora_set_input_owner requires handle_observer");
+    session->observed_desktop->set_input_owner(observer_id, now);
+  });
+}
+
 vuora_status vuora_write_channel(vuora_session* session, uint32_t channel, const void* data, size_t size,
                                  size_t* written_size) {
   if (written_size != nullptr) *written_size = 0;
-  return call_sender(session, [&](auto& endpoint, Timestamp now) {
+  return call_sender(session, [&]<typename Session>(Session& endpoint, Timestamp now) {
+    if constexpr (std::same_as<Session, ClientSession>) require_user(endpoint, "channels");
     if (written_size == nullptr && size > kChannelBufferSize) {
       throw InputError("without written_size, size must be at most VUORA_CHANNEL_BUFFER_SIZE, got " +
                        std::to_string(size));

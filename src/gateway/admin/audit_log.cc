@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "gateway/admin/token_request.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 
@@ -16,8 +17,9 @@ constexpr std::size_t kMaxQueuedEventCount = 100'000;
 Json describe_event(const ConnectionEvent& event) {
   Json fields{{"session_id", event.claims.session_id},
               {"account", event.claims.account},
-              {"role", get_enum_name(event.claims.role)},
+              {"role", event.claims.get_role_name()},
               {"address", format_address(event.peer_address)}};
+  if (event.claims.observer) fields.update(describe_observer(*event.claims.observer));
   switch (event.kind) {
     case ConnectionEventKind::connection_opened:
       fields["key_id"] = event.claims.key_id;

@@ -53,6 +53,7 @@ void add_session_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
   add_state(kCatchingUpState);
   metrics.add_value("max_sessions", "Limit on active sessions.", snapshot.config.max_sessions);
   metrics.add_value("active_sessions", "Sessions whose primary is this gateway.", status.active_session_count);
+  metrics.add_value("active_observers", "Active sessions that observe another one.", status.observer_count);
   metrics.add_value("standby_sessions", "Sessions whose standby is this gateway.", status.standby_session_count);
   metrics.add_value("sessions_without_standby", "Active sessions with no live standby.", status.missing_standby_count);
   metrics.add_values("activations_total", "Sessions that started on or moved to this gateway.", "cause",

@@ -60,6 +60,8 @@ void request_tokens(AdminClient& client, const TokenRequest& request, const Toke
   if (request.role) body["role"] = get_enum_name(*request.role);
   if (request.weight) body["weight"] = *request.weight;
   if (!request.zone.empty()) body["zone"] = request.zone;
+  if (request.name) body["name"] = *request.name;
+  if (request.permissions) body["permissions"] = *request.permissions;
   if (request.max_mbps) body["max_mbps"] = format_rate_limit(*request.max_mbps);
   print_tokens(client.send_post("/v1/tokens", body), output);
 }

@@ -71,7 +71,7 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
 void PolicyStore::record_check(const TokenClaims& claims, Timestamp now) const {
   const PolicyVersion version = get_policy_version(claims);
   const std::scoped_lock lock(session_mutex_);
-  CheckedSession& session = checked_sessions_[claims.session_id];
+  CheckedSession& session = checked_sessions_[claims.get_user_session_id()];
   session.check_time = now;
   if (!is_derived_from_issue_time(version)) return;
   session.offline_issue_time_ns =
@@ -82,7 +82,7 @@ void PolicyStore::record_future_token(const TokenClaims& claims, WallTime wall_t
   const PolicyVersion version = get_policy_version(claims);
   if (!is_derived_from_issue_time(version) || WallTime{Duration{version.end_time_ns}} < wall_time + kMaxSignerClockLead)
     return;
-  const PolicyEntry seen{PolicyKind::offline_token_seen, claims.session_id,
+  const PolicyEntry seen{PolicyKind::offline_token_seen, claims.get_user_session_id(),
                          std::min(version.end_time_ns, INT64_MAX - 1) + 1};
   if (table_.find_entry(seen.kind, seen.subject_id) >= seen) return;
   const std::scoped_lock lock(session_mutex_);
@@ -90,9 +90,10 @@ void PolicyStore::record_future_token(const TokenClaims& claims, WallTime wall_t
 }
 
 void PolicyStore::extend_revocation(const TokenClaims& claims) const {
-  const std::optional<PolicyEntry> revocation = table_.find_entry(PolicyKind::session_revocation, claims.session_id);
+  const std::optional<PolicyEntry> revocation =
+      table_.find_entry(PolicyKind::session_revocation, claims.get_user_session_id());
   if (!revocation || claims.expiry_time - PolicyTable::kSessionRetention <= revocation->get_time()) return;
-  const PolicyEntry extended{revocation->kind, claims.session_id, claims.issue_time.time_since_epoch().count()};
+  const PolicyEntry extended{revocation->kind, revocation->subject_id, claims.issue_time.time_since_epoch().count()};
   const std::scoped_lock lock(session_mutex_);
   if (extended > *revocation) observed_entries_.push_back(extended);
 }

@@ -62,23 +62,28 @@ HttpRoutes SessionControl::create_routes() {
 Json SessionControl::issue_tokens(const HttpRequest& request) const {
   service_.wait_for_missed_changes();
   require_synchronized(policy_);
-  const RequestFields fields(request, {"session_id", "account", "role", "weight", "lifetime_s", "max_mbps", "zone"});
+  const RequestFields fields(
+      request, {"session_id", "account", "role", "weight", "lifetime_s", "max_mbps", "zone", "name", "permissions"});
   fields.require_field("session_id");
   TokenRequest tokens{.session_id = *fields.read_integer("session_id", 0, UINT64_MAX),
                       .account = fields.read_string("account").value_or(""),
                       .weight = fields.read_integer("weight", 1, kMaxWeight),
                       .lifetime_s = read_lifetime(fields),
                       .max_mbps = fields.read_number("max_mbps"),
-                      .zone = fields.read_string("zone").value_or("")};
+                      .zone = fields.read_string("zone").value_or(""),
+                      .name = fields.read_string("name"),
+                      .permissions = fields.read_string("permissions")};
   if (const std::optional<std::string> role = fields.read_string("role")) {
-    tokens.role = parse_enum<Role>(*role);
-    if (!tokens.role) throw InputError(R"(role must be "desktop" or "client")");
+    tokens.role = parse_enum<TokenRole>(*role);
+    if (!tokens.role) throw InputError(R"(role must be "desktop", "client" or "observer")");
   }
   if (policy_.get_table().find_entry(PolicyKind::session_revocation, tokens.session_id)) {
     throw HttpError(kHttpForbidden, fmt::format("session {} is revoked; use a new session_id", tokens.session_id));
   }
   const std::optional<PolicyEntry> weight_change =
-      policy_.get_table().find_entry(PolicyKind::session_weight, tokens.session_id);
+      tokens.role == TokenRole::observer
+          ? std::nullopt
+          : policy_.get_table().find_entry(PolicyKind::session_weight, tokens.session_id);
   const std::optional<PolicyEntry> end = policy_.get_table().find_entry(PolicyKind::session_end, tokens.session_id);
   if (!tokens.weight && weight_change && (!end || end->time_ns < weight_change->time_ns)) {
     tokens.weight = weight_change->weight;
@@ -104,7 +109,8 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   // Read first, so that a concurrent change applies to the old token or to the new one.
   std::int64_t max_time_ns = policy_.get_issue_time().time_since_epoch().count() - 1;
   for (const PolicyKind kind : {PolicyKind::session_end, PolicyKind::session_weight, PolicyKind::offline_token_end}) {
-    const std::optional<PolicyEntry> entry = policy_.get_table().find_entry(kind, token->claims.session_id);
+    const std::optional<PolicyEntry> entry = policy_.get_table().find_entry(
+        kind, kind == PolicyKind::session_weight ? token->claims.session_id : token->claims.get_user_session_id());
     max_time_ns = std::max(max_time_ns, entry ? entry->time_ns : 0);
   }
   const ClusterKey signing_key = policy_.get_key_states().front().key;

@@ -81,7 +81,10 @@ Json describe_session_status(const SessionStatus& session) {
           {"audio_down_jitter_ms", convert_audio_jitter(session.client_record.downstream_audio.value)},
           {"audio_up_loss_percent", compute_audio_loss_percent(session.client_record.upstream_audio.value)},
           {"audio_up_jitter_ms", convert_audio_jitter(session.client_record.upstream_audio.value)},
-          {"client_address", session.client_address ? Json(format_address(*session.client_address)) : Json()}};
+          {"client_address", session.client_address ? Json(format_address(*session.client_address)) : Json()},
+          {"observed_session_id", session.observer ? Json(session.observer->observed_session_id) : Json()},
+          {"observer_name", session.observer ? Json(session.observer->name) : Json()},
+          {"permissions", session.observer ? Json(format_permissions(session.observer->permissions)) : Json()}};
 }
 
 Json describe_minute(const MinuteTotals& minute) {
@@ -150,6 +153,7 @@ Json describe_gateway(const GatewaySnapshot& snapshot) {
                  {"degradation_cause", cause ? Json(get_enum_name(*cause)) : Json()},
                  {"shown_frames", snapshot.ledger.shown_frame_count},
                  {"lost_frames", sum_causes(snapshot.ledger.lost_frame_counts)},
+                 {"active_observers", snapshot.status.observer_count},
                  {"fleet_members", snapshot.member_count},
                  {"directory_connected", snapshot.is_directory_connected},
                  {"policy_entries", snapshot.policy_entry_count},
@@ -206,6 +210,19 @@ Json describe_connection(const GatewaySnapshot& snapshot, SessionId session_id) 
               {"debt_bytes", session->debt.count},
               {"sent_wire_bytes", session->gateway_record.transport.sent.wire_bytes.count}});
   return row;
+}
+
+Json list_observers(const GatewaySnapshot& snapshot, SessionId session_id) {
+  Json rows = Json::array();
+  for (const SessionStatus& session : snapshot.status.sessions) {
+    if (session.epoch == 0 || !session.observer || session.observer->observed_session_id != session_id) continue;
+    const Json status = describe_session_status(session);
+    Json& row = rows.emplace_back(Json{{"gateway_id", snapshot.config.gateway_id}});
+    for (const char* name : {"session_id", "observer_name", "permissions", "epoch", "bottleneck", "client_address"}) {
+      row[name] = status.at(name);
+    }
+  }
+  return rows;
 }
 
 bool accepts_moves(std::string_view state) {

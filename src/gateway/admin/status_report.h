@@ -18,6 +18,8 @@ inline constexpr std::string_view kCatchingUpState = "catching_up";
 [[nodiscard]] Json describe_gateway(const GatewaySnapshot& snapshot);
 /// Returns the session's state on one gateway, or null if it has no connection there.
 [[nodiscard]] Json describe_connection(const GatewaySnapshot& snapshot, SessionId session_id);
+/// Lists the active observers of `session_id`, for merge_session_lists.
+[[nodiscard]] Json list_observers(const GatewaySnapshot& snapshot, SessionId session_id);
 
 /// `summaries` holds each gateway's summary, or only its `gateway_id` and an `error`.
 /// `duplicate_session_count` of their active sessions are older epochs on gateways that were cut off.

@@ -81,7 +81,8 @@ PeerReply StatusService::handle_request(const GatewayRequest& request) const {
       reply.json = format_json(list_active_sessions(snapshot, request.account));
       break;
     case GatewayOperation::get_session:
-      reply.json = format_json(describe_connection(snapshot, request.session_id));
+      reply.json = format_json({{"connection", describe_connection(snapshot, request.session_id)},
+                                {"observers", list_observers(snapshot, request.session_id)}});
       break;
   }
   for (const SessionStatus& session : snapshot.status.sessions) {
@@ -180,7 +181,14 @@ Json StatusService::get_session_report(const HttpRequest& request) const {
     replies = call_all_members({GatewayOperation::get_session, session_id});
   }
   const SessionHistory history = ledger_.read_session_history(session_id, get_wall_time() - duration, replies.errors);
-  Json report = describe_session(session_id, replies.documents, history.minutes);
+  std::vector<Json> connections;
+  std::vector<Json> observer_lists;
+  for (const Json& document : replies.documents) {
+    connections.push_back(document.contains("error") ? document : document.at("connection"));
+    if (document.contains("observers")) observer_lists.push_back(document.at("observers"));
+  }
+  Json report = describe_session(session_id, connections, history.minutes);
+  report["observers"] = merge_session_lists(observer_lists).at("sessions");
   if (!history.gaps.empty()) report["history_warning"] = describe_gaps(history.gaps);
   return report;
 }

@@ -25,7 +25,7 @@ def encode_keyframe(color):
 class ColorDesktop:
     """Every frame is a keyframe. With `is_static`, it sends one only after a change or a grant."""
 
-    def __init__(self, token, gateways, secret=None):
+    def __init__(self, token, gateways, secret=None, options=None):
         self.frame = encode_keyframe(RED)
         self.is_static = False
         self.inputs = []
@@ -39,7 +39,7 @@ class ColorDesktop:
             handle_input=InputHandler(lambda _, *data: self.inputs.append(ctypes.string_at(*data))),
         )
         config.session.handle_audio = ctypes.cast(self.audio_handler, c_void_p)
-        self.endpoint = Endpoint("desktop", token, gateways, config, secret)
+        self.endpoint = Endpoint("desktop", token, gateways, config, secret, options)
         self.encoder = threading.Thread(target=self.submit_frames)
         self.encoder.start()
 

@@ -43,8 +43,9 @@ class BrowserSession:
     def issue_token(self, role, **fields):
         return self.gateways[0].call_api("POST", "/v1/tokens", session_id=1, role=role, **fields)[0]["token"]
 
-    def start_desktop(self, secret=None):
-        return self.cleanup.enter_context(contextlib.closing(ColorDesktop(self.desktop_token, self.gateways, secret)))
+    def start_desktop(self, secret=None, options=None):
+        desktop = ColorDesktop(self.desktop_token, self.gateways, secret, options)
+        return self.cleanup.enter_context(contextlib.closing(desktop))
 
     def open_viewer(self, **parameters):
         parameters = {"token": self.client_token, "gateway": self.gateway_urls, **parameters}

@@ -12,6 +12,7 @@ import pytest
 
 from browser_driver import SiteServer
 from lab import PROJECT_ROOT, run_program, wait_until
+from live_session import ClientConfig, Endpoint, create_observer_options
 
 PAGE = """<!doctype html>
 <link rel="icon" href="data:,">
@@ -98,3 +99,21 @@ def test_invalid_arguments_are_named(session, run_application):
         failure = run_application(f"return app.describeFailure(app.session.{call})")
         assert failure.startswith("invalid_argument: "), failure
         assert expected_text in failure
+
+
+def test_observer_watches_and_takes_the_input(session, run_application):
+    desktop = session.start_desktop(options=create_observer_options(lambda *_: None))
+    user = Endpoint("client", session.client_token, session.gateways, ClientConfig())
+    session.cleanup.callback(user.close)
+    token = session.issue_token("observer", permissions="watch,input")
+    run_application("await app.openSession(arguments[0])", {"token": token, "gateways": session.gateway_urls})
+    wait_until(lambda: run_application("return (await app.session.getStatistics()).frameCount"))
+    permissions = run_application("return app.session.getPermissions()")
+    assert permissions == {"watch": True, "listen": False, "input": True, "user": False}
+
+    send_input = "app.session.sendInput(new Uint8Array([7]))"
+    assert run_application(f"return app.describeFailure({send_input})").startswith("not_permitted: ")
+    run_application("await app.session.requestInput(true)")
+    wait_until(lambda: run_application(f"return {send_input}.then(() => true, () => false)"))
+    wait_until(lambda: desktop.inputs == [b"\7"])
+    assert user.close_cause is None

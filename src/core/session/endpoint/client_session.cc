@@ -106,6 +106,13 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     return camera_.submit_frame(frame, get_camera_round_trip(), now);
   }
 
+  [[nodiscard]] const TokenClaims& get_claims() const override { return get_token().claims; }
+  [[nodiscard]] bool has_input() const override { return has_input_; }
+
+  void request_input(bool is_requested, Timestamp now) override {
+    get_media_channel().write_record(InputRequest{is_requested}, now);
+  }
+
   [[nodiscard]] SessionStatistics get_statistics() const override {
     SessionStatistics statistics = add_audio_statistics(add_connection_statistics(picture_.get_statistics()));
     if (primary_ != nullptr) statistics.link = link_.get_statistics();
@@ -128,6 +135,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     }
     if (const auto* referral = std::get_if<Referral>(&message))
       connections_.get_ranking().add_referral(referral->gateways, now);
+    if (const auto* refusal = std::get_if<ObserverRefusal>(&message); refusal != nullptr && primary_ == nullptr)
+      report_state(SessionState::refused, get_enum_name(refusal->reason), now);
     // The stream may overtake the datagrams of a frame that is merely unacknowledged.
     const auto* notice = std::get_if<LossNotice>(&message);
     if (notice == nullptr) return;
@@ -157,6 +166,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       reset_peer_state(now);
       cursor_index_.reset();
       camera_.require_keyframe();
+      set_input_ownership(!get_claims().observer, now);
     }
     // A predecessor's delayed state may have displaced this one before the activation.
     if (const std::optional<DesktopState> state = primary_->get_desktop_state();
@@ -176,8 +186,23 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     }
   }
 
+  void set_input_ownership(bool has_input, Timestamp now) {
+    if (std::exchange(has_input_, has_input) != has_input) observer_.handle_input_ownership(has_input, now);
+  }
+
+  void deliver_audio(const AudioFrame& frame, Timestamp now) override {
+    if (!get_claims().observer) {
+      observer_.handle_audio(frame, now);
+    } else if (const auto audio = Decoder(frame.payload).decode_value<ObservedAudio>()) {
+      const AudioFrame original{audio->index, audio->payload, frame.age};
+      audio->source == Role::client ? observer_.handle_user_audio(original, now)
+                                    : observer_.handle_audio(original, now);
+    }
+  }
+
   void handle_media_record(const MediaRecord& record, Timestamp now) override {
     if (std::holds_alternative<CameraKeyframeRequest>(record)) camera_.require_keyframe();
+    if (const auto* ownership = std::get_if<InputOwnership>(&record)) set_input_ownership(ownership->has_input, now);
     if (const auto* shape = std::get_if<CursorShapeRecord>(&record)) {
       observer_.handle_cursor_shape(cursor_shapes_.accept_record(*shape), now);
     }
@@ -681,6 +706,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   Timestamp end_deadline_ = kNever;
   bool is_udp_blocked_ = false;  // As the newest datagram shows. It saves a new connection the search for its route.
   bool is_fleet_full_ = false;
+  bool has_input_ = !get_token().claims.observer;
   std::optional<ClientEnd> announced_end_;
 };
 

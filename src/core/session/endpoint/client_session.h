@@ -31,6 +31,10 @@ class ClientObserver : public EndpointObserver {
   virtual void handle_cursor_shape(ByteView /*shape*/, Timestamp /*now*/) {}
   /// These input events may or may not have been applied, and are never replayed.
   virtual void handle_input_unconfirmed(std::uint64_t first_index, std::uint64_t event_count, Timestamp now) = 0;
+  /// Only for an observer: as handle_audio, for the audio that the user's client sends.
+  virtual void handle_user_audio(const AudioFrame& /*frame*/, Timestamp /*now*/) {}
+  /// The result of ClientSession::has_input has changed.
+  virtual void handle_input_ownership(bool /*has_input*/, Timestamp /*now*/) {}
 };
 
 /// The user's end of a session.
@@ -60,6 +64,12 @@ class ClientSession : public Endpoint {
   [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
   /// Returns whether the session is closing or closed, and so sends nothing that the application gives it.
   [[nodiscard]] virtual bool is_closing() const = 0;
+  /// The desktop enforces an observer's permissions. observer_access.h reports them to an application.
+  [[nodiscard]] virtual const TokenClaims& get_claims() const = 0;
+  /// Returns whether the desktop applies this client's input, as far as it has announced.
+  [[nodiscard]] virtual bool has_input() const = 0;
+  /// An observer takes the input, or returns it to the user.
+  virtual void request_input(bool is_requested, Timestamp now) = 0;
 };
 
 /// The session dials on its first handle_timeout. `io`, `pool` and `observer` must outlive it.

@@ -43,7 +43,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
         frames_(config, get_cipher(), losses_),
         input_(static_cast<InputStreamId>(get_instance_id()), observer),
         epochs_(connections_, handovers_, *this, get_instance_id(),
-                config.next_frame_index > 0 ? MoveCause::desktop_restarted : MoveCause::session_start, now) {}
+                config.next_frame_index > 0 && !config.token.claims.observer ? MoveCause::desktop_restarted
+                                                                             : MoveCause::session_start,
+                now) {}
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
     set_ingest_time(now);
@@ -78,6 +80,18 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   void request_camera_keyframe(Timestamp now) override {
     if (std::exchange(has_camera_reference_, false)) get_media_channel().write_record(CameraKeyframeRequest{}, now);
+  }
+
+  [[nodiscard]] std::optional<CloseReason> get_close_reason() const override { return find_close_reason(); }
+
+  [[nodiscard]] ClientPresence get_client_presence() const override {
+    if (epochs_.get_client() && epochs_.get_client()->has_ended) return ClientPresence::ended;
+    return can_seal() ? ClientPresence::present : ClientPresence::absent;
+  }
+
+  void announce_input_ownership(bool has_input, Timestamp now) override {
+    has_input_ = has_input;
+    write_media_records(now);
   }
 
   [[nodiscard]] SessionStatistics get_statistics() const override {
@@ -139,9 +153,29 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
                             if (&connection == primary_)
                               frames_.get_held_frames().handle_request(connection, request, now);
                           },
+                          [&](const ObserverInvitation& invitation) { handle_invitation(connection, invitation, now); },
                           [&](const KeyframeGrant& grant) { handle_keyframe_grant(connection, grant, now); },
                           [&](const auto& /*other*/) { epochs_.handle_gateway_message(connection, message, now); }},
                message);
+  }
+
+  void handle_invitation(DesktopSideConnection& connection, const ObserverInvitation& invitation, Timestamp now) {
+    const std::optional<Token> token = parse_token(invitation.token);
+    if (!token || !token->claims.observer || token->claims.role != Role::desktop || !connection.is_established())
+      return;
+    if (const auto reason =
+            observer_.handle_invitation(*token, connection.get_gateway_id(), invitation.gateways, now)) {
+      connection.send_message(ObserverRefusal{token->claims.session_id, *reason});
+    }
+  }
+
+  [[nodiscard]] bool is_permitted(const SealedContent& content) const override {
+    const TokenClaims& claims = get_token().claims;
+    if (!claims.observer || std::holds_alternative<ChannelAcknowledgment>(content) ||
+        std::holds_alternative<AudioReport>(content))
+      return true;
+    const auto* segment = std::get_if<ChannelSegment>(&content);
+    return claims.has_permission(Permission::input) && (segment == nullptr || segment->channel == kMediaChannel);
   }
 
   void handle_state(SessionState state, std::string_view cause, Timestamp now) override {
@@ -159,6 +193,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   void start_sealed_traffic(Timestamp now) {
     get_cipher().select_peer(epochs_.get_client().value().id);
     if (!can_seal()) return;
+    observer_.handle_client_arrival(epochs_.get_move_cause(), now);
     send_sealed_message(PeerChannel::reliable, KeyConfirmation{}, now);
     restart_channels({}, now);
     send_newest_cursor(now);
@@ -246,6 +281,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     if (get_cipher().get_selected_id()) reset_peer_state(now);
     get_cipher().retire_peer();
     cursor_shapes_.reset_receiver();
+    has_announced_input_ = !get_token().claims.observer;
     has_camera_reference_ = false;
     input_.reset_stream(now);
   }
@@ -314,6 +350,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   }
 
   void handle_media_record(const MediaRecord& record, Timestamp now) override {
+    if (const auto* request = std::get_if<InputRequest>(&record))
+      observer_.handle_input_request(request->is_requested, now);
     const auto* frame = std::get_if<CameraFrameRecord>(&record);
     if (frame == nullptr) return;
     FrameOutcome outcome{.index = frame->index, .loss_reason = frame->loss_reason, .is_keyframe = frame->is_keyframe};
@@ -330,7 +368,11 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   }
 
   void write_media_records(Timestamp now) override {
-    if (can_seal()) cursor_shapes_.send_shape(get_media_channel(), now);
+    if (!can_seal()) return;
+    if (has_input_ != has_announced_input_ && get_media_channel().write_record(InputOwnership{has_input_}, now)) {
+      has_announced_input_ = has_input_;
+    }
+    cursor_shapes_.send_shape(get_media_channel(), now);
   }
 
   [[nodiscard]] Timestamp convert_send_time(Timestamp now) const override {
@@ -537,6 +579,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   FrameRate frame_rate_target_ = 0;
   Duration client_round_trip_{};
   bool has_camera_reference_ = false;  // The application has decoded the previous camera frame.
+  bool has_input_ = !get_token().claims.observer;
+  bool has_announced_input_ = has_input_;  // What the client assumes.
   CursorShapeSender cursor_shapes_;
   ByteVector cursor_;
   std::uint64_t cursor_count_ = 0;

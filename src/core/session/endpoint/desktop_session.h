@@ -20,6 +20,18 @@ class DesktopObserver : public EndpointObserver {
   virtual void handle_input_reset(Timestamp now) = 0;
   /// Called once for each of a client's camera frames, in order. A new client's indexes start again.
   virtual void handle_camera_frame(const FrameOutcome& /*outcome*/, Timestamp /*now*/) {}
+
+  // A session of create_observed_desktop handles the following itself.
+
+  /// `token` is the desktop's for an observer's session, and is not authenticated. `gateway_id` has the observer.
+  [[nodiscard]] virtual std::optional<ObserverRefusalReason> handle_invitation(
+      const Token& /*token*/, GatewayId /*gateway_id*/, std::span<const GatewayAddresses> /*gateways*/,
+      Timestamp /*now*/) {
+    return ObserverRefusalReason::observers_disabled;
+  }
+  /// An epoch has started, and the client has proven its keys. It has been sent no content in this epoch.
+  virtual void handle_client_arrival(MoveCause /*cause*/, Timestamp /*now*/) {}
+  virtual void handle_input_request(bool /*is_requested*/, Timestamp /*now*/) {}
 };
 
 struct EncodedFrame {
@@ -30,6 +42,9 @@ struct EncodedFrame {
   bool is_dropped = false;                    // The payload is empty although the screen changed.
   MonitorId monitor_id = 0;
 };
+
+/// `present`: content is sent to it. `ended`: it has closed its session.
+VUORA_ENUM(ClientPresence, absent, present, ended);
 
 /// The owner of a session: it numbers the frames, chooses the gateway and raises the epoch.
 class DesktopSession : public Endpoint {
@@ -59,6 +74,11 @@ class DesktopSession : public Endpoint {
   [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
   /// Returns whether the session is closing or closed, and so sends nothing that the application gives it.
   [[nodiscard]] virtual bool is_closing() const = 0;
+  /// Returns nothing unless is_closing is true.
+  [[nodiscard]] virtual std::optional<CloseReason> get_close_reason() const = 0;
+  [[nodiscard]] virtual ClientPresence get_client_presence() const = 0;
+  /// Tells the client, and any later one, whether its input is applied.
+  virtual void announce_input_ownership(bool has_input, Timestamp now) = 0;
 };
 
 /// The session dials on its first handle_timeout. `io` and `observer` must outlive it.

@@ -18,7 +18,7 @@ constexpr std::ptrdiff_t kMaxUnrankedCount = 16;
 }  // namespace
 
 GatewayRanking::GatewayRanking(const EndpointConfig& config, Role role)
-    : session_id_(config.token.claims.session_id),
+    : session_id_(config.token.claims.get_user_session_id()),
       preferred_zone_hash_(config.token.claims.preferred_zone_hash),
       role_(role),
       preferred_gateway_(config.preferred_gateway),

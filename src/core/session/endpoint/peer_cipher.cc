@@ -17,11 +17,19 @@ struct SealHeader {
 
 static_assert(sizeof(SealHeader) + kAeadTagSize == kSealOverhead);
 
+Secret derive_salt(ByteView broker_secret, SessionId session_id, const std::optional<ObserverClaims>& observer) {
+  ByteVector context;
+  encode_value(session_id, context);
+  if (observer) encode_value(*observer, context);
+  return derive_secret(extract_secret({}, broker_secret), "vuora session", context);
+}
+
 }  // namespace
 
-PeerCipher::PeerCipher(SessionId session_id, Role role, std::uint64_t instance_id, ByteView broker_secret)
+PeerCipher::PeerCipher(SessionId session_id, Role role, std::uint64_t instance_id, ByteView broker_secret,
+                       const std::optional<ObserverClaims>& observer)
     : role_(role),
-      salt_(derive_secret(extract_secret({}, broker_secret), "vuora session", Encoder().encode_message(session_id))),
+      salt_(derive_salt(broker_secret, session_id, observer)),
       key_share_{instance_id, key_pair_.get_public_key()} {
   key_share_.authenticator = compute_authenticator(role, key_share_);
 }

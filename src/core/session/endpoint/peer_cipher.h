@@ -4,6 +4,7 @@
 
 #include "core/protocol/codec.h"
 #include "core/protocol/frame.h"
+#include "core/protocol/observer.h"
 #include "core/session/endpoint/peer_messages.h"
 
 namespace vuora {
@@ -31,8 +32,10 @@ class PeerCipher {
     ByteView bytes;
   };
 
-  /// `broker_secret` may be empty.
-  PeerCipher(SessionId session_id, Role role, std::uint64_t instance_id, ByteView broker_secret);
+  /// `broker_secret` may be empty. The keys depend on `observer`, so that a gateway cannot change what the desktop is
+  /// told.
+  PeerCipher(SessionId session_id, Role role, std::uint64_t instance_id, ByteView broker_secret,
+             const std::optional<ObserverClaims>& observer = std::nullopt);
 
   [[nodiscard]] const KeyShare& get_key_share() const { return key_share_; }
   /// Derives the keys for a peer. Returns false if `share` is invalid or was made with another broker secret.

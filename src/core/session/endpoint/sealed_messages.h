@@ -40,6 +40,13 @@ struct AudioPacket {
   std::vector<Frame> frames;  // None if the sender has ended before `first_index`, and awaits a report.
 };
 
+/// The payload of each audio frame to an observer, which gets the audio of both ends in one sequence.
+struct ObservedAudio {
+  Role source = Role::desktop;
+  std::uint64_t index = 0;  // Among the frames of `source`.
+  ByteView payload;
+};
+
 /// The counts wrap, and omit outages.
 struct AudioPacketCounts {
   std::uint32_t received_count = 0;
@@ -117,6 +124,17 @@ struct CameraFrameRecord {
 
 struct CameraKeyframeRequest {};
 
-using MediaRecord = MessageVariant<CursorShapeRecord, CameraFrameRecord, CameraKeyframeRequest>;
+/// An observer takes the input, or returns it to the user.
+struct InputRequest {
+  bool is_requested = false;
+};
+
+/// Whether the desktop applies this client's input. Until the first, it applies only that of the user's client.
+struct InputOwnership {
+  bool has_input = false;
+};
+
+using MediaRecord =
+    MessageVariant<CursorShapeRecord, CameraFrameRecord, CameraKeyframeRequest, InputRequest, InputOwnership>;
 
 }  // namespace vuora

@@ -22,7 +22,8 @@ template <typename Interface, typename Connection>
 class SessionBase : public SessionConnections<Interface, Connection> {
  public:
   void send_audio(ByteView payload, Timestamp capture_time, Timestamp now) final {
-    check_message_size(payload);
+    // An ObservedAudio adds a header to a payload that has been checked.
+    if (Connection::kRole == Role::client || !this->get_token().claims.observer) check_message_size(payload);
     if (Connection::kRole == Role::client && this->is_close_requested()) return;  // The ledger's counts are final.
     if (!can_seal()) {
       audio_sender_.skip_frame();
@@ -38,7 +39,8 @@ class SessionBase : public SessionConnections<Interface, Connection> {
   SessionBase(const EndpointConfig& config, EndpointIo& io, EndpointObserver& observer, Timestamp now)
       : SessionConnections<Interface, Connection>(config, io, observer, now),
         observer_(observer),
-        cipher_(config.token.claims.session_id, Connection::kRole, this->get_instance_id(), config.broker_secret) {}
+        cipher_(config.token.claims.session_id, Connection::kRole, this->get_instance_id(), config.broker_secret,
+                config.token.claims.observer) {}
 
   /// Called only while there is a primary.
   virtual void send_to_peer(PeerChannel channel, const SealedMessage& message, Timestamp now) = 0;
@@ -51,6 +53,9 @@ class SessionBase : public SessionConnections<Interface, Connection> {
   /// Returns `now` as AudioPacket::send_time. Called only while there is a primary, as is measure_audio_age.
   [[nodiscard]] virtual Timestamp convert_send_time(Timestamp now) const = 0;
   [[nodiscard]] virtual Duration measure_audio_age(Timestamp capture_time, Timestamp now) const = 0;
+  virtual void deliver_audio(const AudioFrame& frame, Timestamp now) { observer_.handle_audio(frame, now); }
+  /// Returns false for an authentic message that its sender has no permission for.
+  [[nodiscard]] virtual bool is_permitted(const SealedContent& /*content*/) const { return true; }
   /// Only a desktop has them.
   [[nodiscard]] virtual std::optional<AudioLimits> get_audio_limits() const { return std::nullopt; }
   /// The media channel has been read, and may have progressed.
@@ -106,7 +111,7 @@ class SessionBase : public SessionConnections<Interface, Connection> {
   void handle_sealed_message(const Connection& connection, const SealedMessage& message, Timestamp now) {
     const std::optional<ByteView> plaintext = open_message(connection, {}, message.bytes, now);
     const auto content = Decoder(plaintext.value_or(ByteView{})).decode_value<SealedContent>();
-    if (!content) return;
+    if (!content || !is_permitted(*content)) return;
     std::visit(Overloaded{[&](const AudioPacket& packet) {
                             if (&connection == this->primary_) handle_audio_packet(packet, now);
                           },
@@ -187,7 +192,7 @@ class SessionBase : public SessionConnections<Interface, Connection> {
              audio_receiver_.accept_packet(packet, transits_.compute_delay(packet.send_time, now), now);
          offset < packet.frames.size(); ++offset) {
       const AudioPacket::Frame& frame = packet.frames[offset];
-      observer_.handle_audio({packet.first_index + offset, frame.payload, packet_age + (frame.age_us * 1us)}, now);
+      deliver_audio({packet.first_index + offset, frame.payload, packet_age + (frame.age_us * 1us)}, now);
     }
   }
 

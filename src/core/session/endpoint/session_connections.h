@@ -119,8 +119,8 @@ class SessionConnections : public Interface {
   void renew_token(const Token& token, Duration token_age, Timestamp now) final {
     const TokenClaims& claims = get_token().claims;
     if (token.claims.session_id != claims.session_id || token.claims.role != claims.role) {
-      throw InputError("the renewed token must be a " + std::string(get_enum_name(claims.role)) +
-                       " token for session " + std::to_string(claims.session_id));
+      throw InputError("the renewed token must be a " + std::string(claims.get_role_name()) + " token for session " +
+                       std::to_string(claims.session_id));
     }
     if (token.claims.account != claims.account && !token.claims.account.empty() && !claims.account.empty()) {
       throw InputError("the renewed token must have the session's account, \"" + claims.account + '"');
@@ -185,6 +185,7 @@ class SessionConnections : public Interface {
   [[nodiscard]] const Token& get_token() const { return token_.get_token(); }
   /// After close_session, the session works as usual until it has delivered its data, and only then is_closing.
   [[nodiscard]] bool is_close_requested() const { return close_request_time_ != kNever; }
+  [[nodiscard]] std::optional<CloseReason> find_close_reason() const { return close_reason_; }
   [[nodiscard]] Timestamp get_close_request_time() const { return close_request_time_; }
 
   [[nodiscard]] Connection* find_connection(ConnectionHandle connection_handle) const {

@@ -58,6 +58,11 @@ void ClientConnection::handle_desktop_heartbeat(const DesktopHeartbeat& heartbea
   desktop_heartbeat_time_ = now + heartbeat.max_echo_delay.to_duration();
 }
 
+bool ClientConnection::is_desktop_heard(Timestamp now) const {
+  const bool is_distant = echoes_.get_round_trip().to_duration() > kLongRoundTrip;
+  return desktop_heartbeat_time_ > now - get_tolerance() - (is_distant ? kEarlySearchTimeout : kDesktopSilenceTimeout);
+}
+
 void ClientConnection::close_record(CloseReason reason) {
   record_.is_closed = true;
   record_.close_reason = {reason};
@@ -180,9 +185,7 @@ void ClientConnection::send_echo(Timestamp now) {
   ClientEcho echo = echoes_.create_echo(now);
   echo.epoch = record_.identity.epoch;
   echo.first_frame_index = first_frame_index_;
-  const bool is_distant = echoes_.get_round_trip().to_duration() > kLongRoundTrip;
-  echo.is_desktop_attached =
-      desktop_heartbeat_time_ > now - get_tolerance() - (is_distant ? kEarlySearchTimeout : kDesktopSilenceTimeout);
+  echo.is_desktop_attached = is_desktop_heard(now);
   echo.condition = {context_.core.get_health().is_degraded(now), bottleneck_};
   if (const Route& route = path_.get_status().route; status_.echo_request && !route.is_tunnelled) {
     const std::uint64_t network_id = compute_network_id(route.address);

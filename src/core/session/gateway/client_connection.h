@@ -14,10 +14,14 @@ class ClientConnection final : private PathSender::Observer {
 
   /// `frame_observer` gets the path's released frames, and must live for as long as the path holds any.
   void activate_connection(const Activate& request, PathSender::Observer& frame_observer, Timestamp now);
+  /// The record is published with its next change.
+  void mark_as_observer() { record_.is_observer = {true}; }
   /// Books the connection to `account`, unless it has one.
   void adopt_account(const std::string& account);
   void set_desktop_attached(bool is_attached, Timestamp now);
   void handle_desktop_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
+  /// Returns whether a desktop is attached, and its heartbeat is not overdue.
+  [[nodiscard]] bool is_desktop_heard(Timestamp now) const;
   /// Closes the gateway's record. No datagram is sent afterwards.
   void close_record(CloseReason reason);
 

@@ -62,7 +62,7 @@ Membership FleetTable::create_membership(const TokenClaims& claims) const {
   Membership membership;
   {
     const std::scoped_lock lock(mutex_);
-    for (const std::size_t index : rank_gateways(claims.session_id, gateways_, claims.preferred_zone_hash))
+    for (const std::size_t index : rank_gateways(claims.get_user_session_id(), gateways_, claims.preferred_zone_hash))
       membership.gateways.push_back(get_addresses(index, claims.role));
   }
   ByteVector encoding;
@@ -74,7 +74,7 @@ Membership FleetTable::create_membership(const TokenClaims& claims) const {
 std::vector<GatewayAddresses> FleetTable::find_redirect(const TokenClaims& claims) const {
   const std::scoped_lock lock(mutex_);
   std::vector<GatewayAddresses> gateways;
-  for (const std::size_t index : rank_gateways(claims.session_id, gateways_, claims.preferred_zone_hash)) {
+  for (const std::size_t index : rank_gateways(claims.get_user_session_id(), gateways_, claims.preferred_zone_hash)) {
     if (gateways_[index].gateway_id == own_id_) return {};
     gateways.push_back(get_addresses(index, claims.role));
     if (gateways.size() == kRedirectGatewayCount) return gateways;
@@ -101,7 +101,7 @@ Referral FleetTable::refer_session(const TokenClaims& claims, const ReferralRequ
   const std::scoped_lock lock(mutex_);
   std::vector<std::size_t> indexes;
   if (is_for_standby) {
-    indexes = rank_gateways(claims.session_id, gateways_, claims.preferred_zone_hash);
+    indexes = rank_gateways(claims.get_user_session_id(), gateways_, claims.preferred_zone_hash);
     indexes.resize(std::min(indexes.size(), kStandbyCandidateCount));
   } else {
     indexes.resize(gateways_.size());

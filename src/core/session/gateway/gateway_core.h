@@ -13,6 +13,7 @@
 #include "core/session/gateway/health_monitor.h"
 #include "core/session/gateway/load_balancer.h"
 #include "core/session/gateway/network_queue_table.h"
+#include "core/session/gateway/observer_mailbox.h"
 
 namespace vuora {
 
@@ -51,6 +52,9 @@ class GatewayCore {
   [[nodiscard]] NetworkQueueTable& get_network_queues() { return network_queues_; }
   [[nodiscard]] CountBalancer& get_count_balancer() { return count_balancer_; }
   [[nodiscard]] FleetTable& get_fleet() { return fleet_; }
+  [[nodiscard]] ObserverMailbox& get_observer_mailbox(std::size_t shard_index) {
+    return observer_mailboxes_[shard_index];
+  }
 
   [[nodiscard]] const GatewayCoreConfig& get_config() const { return config_; }
   [[nodiscard]] Timestamp get_start_time() const { return start_time_; }
@@ -71,6 +75,7 @@ class GatewayCore {
   NetworkQueueTable network_queues_;
   CountBalancer count_balancer_;
   FleetTable fleet_;
+  std::vector<ObserverMailbox> observer_mailboxes_{config_.shard_count};
   std::mutex admission_mutex_;
   HandshakeAdmission admission_;
 };

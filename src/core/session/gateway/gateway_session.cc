@@ -89,7 +89,10 @@ bool GatewaySession::handle_common_message(SessionPeer& peer, const Variant& mes
   if (peer_message != nullptr) return forwarder_.forward_message(peer, *peer_message, get_flow(), now);
   peers_.request_maintenance(now);
   const auto is_admitted = [&] { return peer.stream.admit_message(PeerChannel::control, size, now); };
-  std::visit(Overloaded{[&](const Hello& hello) { peers_.attach_peer(peer, hello, now); },
+  std::visit(Overloaded{[&](const Hello& hello) {
+                          peers_.attach_peer(peer, hello, now);
+                          relay_.handle_attachment(now);
+                        },
                         [&](const Close& request) { peers_.handle_close_request(peer, request.reason, now); },
                         [&](const TokenRenewal& renewal) {
                           if (is_admitted()) peer.stream.handle_renewal(renewal);
@@ -151,6 +154,7 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
                         [&](const DesktopHeartbeat& heartbeat) { control_.handle_heartbeat(heartbeat, now); },
                         [&](const ReservationRequest& request) { control_.reserve_slot(request, now); },
                         [&](const Activate& request) { control_.activate_flow(request, now); },
+                        [&](const ObserverRefusal& refusal) { relay_.handle_refusal(refusal, now); },
                         [&](const DeferredMessage& deferred) { peers_.defer_message(deferred, now); },
                         [&](const DetachClient& request) {
                           if (connection != nullptr &&
@@ -218,6 +222,7 @@ void GatewaySession::coalesce_timers(Timestamp now) {
 SessionSchedule GatewaySession::advance_session(Timestamp now) {
   if (now >= periodic_check_time_) run_periodic_checks(now);
   if (now >= peers_.get_maintenance_time()) peers_.maintain_peers(now);
+  if (now >= relay_.get_poll_time()) relay_.poll_observer(now);
   if (ClientConnection* const connection = peers_.get_connection()) {
     connection->handle_timeout(now);
     if (connection->poll_client_checkpoint(now)) {
@@ -227,8 +232,8 @@ SessionSchedule GatewaySession::advance_session(Timestamp now) {
   const Timestamp flow_time = get_flow() != nullptr ? get_flow()->advance_flow(now) : kNever;
   control_.poll_update(now);
   SessionSchedule schedule = sender_.compute_schedule(get_flow(), now);
-  schedule.wake_time = std::min(
-      {schedule.wake_time, flow_time, periodic_check_time_, peers_.get_maintenance_time(), control_.get_update_time()});
+  schedule.wake_time = std::min({schedule.wake_time, flow_time, periodic_check_time_, peers_.get_maintenance_time(),
+                                 control_.get_update_time(), relay_.get_poll_time()});
   if (const SessionPeer* const desktop = peers_.get_desktop(); desktop != nullptr && desktop->stream.is_open()) {
     DesktopChannel& channel = *desktop->stream.get_desktop_channel();
     if (now >= channel.get_next_timeout()) channel.get_channel().handle_timeout();

@@ -3,6 +3,7 @@
 #include "core/base/token_bucket.h"
 #include "core/session/gateway/desktop_control.h"
 #include "core/session/gateway/message_forwarder.h"
+#include "core/session/gateway/observer_relay.h"
 #include "core/session/gateway/session_sender.h"
 
 namespace vuora {
@@ -30,6 +31,7 @@ class GatewaySession {
   [[nodiscard]] WireBytes get_backlog() const { return sender_.get_backlog(); }
 
   [[nodiscard]] SessionPeers& get_peers() { return peers_; }
+  [[nodiscard]] ObserverRelay& get_relay() { return relay_; }
   [[nodiscard]] bool is_empty() const { return peers_.is_empty(); }
   [[nodiscard]] SessionId get_id() const { return peers_.get_session_id(); }
   /// Returns null on a standby.
@@ -58,6 +60,7 @@ class GatewaySession {
   DesktopControl control_;
   SessionPeers peers_;
   SessionSender sender_;
+  ObserverRelay relay_{context_, peers_};
   MessageForwarder forwarder_;
 };
 

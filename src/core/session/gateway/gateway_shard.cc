@@ -173,11 +173,19 @@ void GatewayShard::reject_unknown_datagram(ByteView datagram) {
   context_.count_rejection(read_session_id(datagram) ? Rejection::unknown_session : Rejection::invalid_datagram);
 }
 
+void GatewayShard::deliver_observer_notices(Timestamp now) {
+  for (const ObserverNotice& notice : context_.core.get_observer_mailbox(shard_index_).take_notices(now)) {
+    const auto position = session_flow_ids_.find(notice.get_receiver_id());
+    if (position != session_flow_ids_.end()) modify_session(position->second).get_relay().handle_notice(notice, now);
+  }
+}
+
 Timestamp GatewayShard::run_cycle(Timestamp now) {
   context_.time = now;
   worker_meter_.record_cycle(scheduled_time_, now);
   scheduler_.synchronize_uplink(scheduled_time_, now);
   timers_.visit_expired_timers(now, [this](FlowId flow_id) { modify_session(flow_id); });
+  if (context_.core.get_observer_mailbox(shard_index_).has_notices()) deliver_observer_notices(now);
   refresh_changed_sessions(now);
   context_.time = now = send_batch(now);
   refresh_changed_sessions(now);
@@ -303,6 +311,7 @@ void GatewayShard::collect_status(GatewayStatus& status, Timestamp now) const {
     const SessionStatus& session = status.sessions.emplace_back(slot.session->get_status());
     ++(session.epoch != 0 ? status.active_session_count : status.standby_session_count);
     if (session.epoch != 0 && !session.has_standby) ++status.missing_standby_count;
+    if (session.epoch != 0 && session.observer) ++status.observer_count;
   }
 }
 

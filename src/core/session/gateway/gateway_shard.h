@@ -75,6 +75,7 @@ class GatewayShard {
   [[nodiscard]] FlowId find_or_create_session(SessionId session_id, Timestamp now);
   [[nodiscard]] std::optional<FlowId> find_flow_id(ByteView datagram) const;
   void reject_unknown_datagram(ByteView datagram);
+  void deliver_observer_notices(Timestamp now);
   /// Returns the session, and schedules its state to be read again before the next batch.
   GatewaySession& modify_session(FlowId flow_id);
   /// The same for a session that will probably send.

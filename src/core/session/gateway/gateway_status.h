@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/protocol/observer.h"
 #include "core/scheduler/account.h"
 #include "core/scheduler/uplink_status.h"
 #include "core/transport/path_sender.h"
@@ -17,6 +18,7 @@ struct SessionStatus {
   bool is_client_attached = false;
   std::optional<SocketAddress> client_address;  // Of its TCP connection.
   bool has_standby = false;
+  std::optional<ObserverClaims> observer;
   /// In the last whole second.
   Bottleneck bottleneck = Bottleneck::none;
   bool is_client_silent = false;
@@ -34,7 +36,8 @@ struct SessionStatus {
 /// Input that the gateway refused or bounded, and datagrams that its own sockets dropped.
 VUORA_ENUM(Rejection, handshake_failed, handshake_timeout, handshake_limit, access_denied, connection_limit,
            gateway_full, invalid_stream_message, invalid_datagram, unknown_session, message_rate_limit,
-           keyframe_request_coalesced, frame_too_large, slow_reader, receive_socket_overflow, icmp_error, account_full);
+           keyframe_request_coalesced, frame_too_large, slow_reader, receive_socket_overflow, icmp_error, account_full,
+           observer_refused);
 
 /// Upper bounds of the queue delay histogram. One more bucket holds larger values.
 inline constexpr std::array<Duration, 10> kQueueDelayBounds{250us, 500us, 1ms,  2500us, 5ms,
@@ -58,6 +61,7 @@ struct GatewayStatus {
   std::size_t active_session_count = 0;
   std::size_t standby_session_count = 0;
   std::size_t missing_standby_count = 0;  // Active sessions whose desktop has no live standby.
+  std::size_t observer_count = 0;         // Of the active sessions.
   UplinkStatus uplink;
   std::vector<AccountStatus> accounts;  // The configured ones that have a connection.
   GatewayCounters counters;

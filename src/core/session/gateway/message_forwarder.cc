@@ -36,6 +36,12 @@ bool MessageForwarder::forward_message(SessionPeer& sender, const PeerMessage& m
     return true;
   }
   if (receiver == nullptr) return true;
+  // The desktop discards these too, and any input among the control messages, which only it can read.
+  const bool is_content = message.channel == PeerChannel::bulk || message.channel == PeerChannel::audio;
+  if (is_content && !is_downstream && !sender.stream.get_claims().has_permission(Permission::input)) {
+    context_.count_rejection(Rejection::access_denied);
+    return true;
+  }
   if (message.channel == PeerChannel::bulk) {
     if (flow != nullptr && is_downstream) send_bulk_to_client(message);
     if (flow != nullptr && !is_downstream) send_bulk_to_desktop(message, *flow, now);

@@ -79,7 +79,7 @@ void PeerStream::handle_hello(const Hello& hello, Timestamp now) {
 void PeerStream::handle_renewal(const TokenRenewal& renewal) {
   std::optional<Token> token = parse_token(renewal.token);
   if (!token || token->claims.session_id != claims_.session_id || token->claims.role != claims_.role ||
-      !is_same_account(token->claims, claims_)) {
+      token->claims.observer != claims_.observer || !is_same_account(token->claims, claims_)) {
     context_.count_rejection(Rejection::access_denied);
     return;
   }
@@ -191,7 +191,7 @@ std::optional<CloseReason> PeerStream::check_access(Timestamp now) {
 }
 
 bool PeerStream::may_join_peer(const PeerStream& other) const {
-  return is_same_session(claims_, other.claims_) &&
+  return is_same_session(claims_, other.claims_) && claims_.observer == other.claims_.observer &&
          (is_policy_current_ || claims_.admission_time >= other.claims_.issue_time);
 }
 

@@ -139,6 +139,7 @@ bool SessionPeers::open_connection(SessionPeer& peer, Timestamp now) {
   peer.connection = std::make_unique<ClientConnection>(context_, identity, peer.stream.get_account(), std::move(slot),
                                                        peer.secrets, now);
   connection_ = peer.connection.get();
+  if (peer.stream.get_claims().observer) connection_->mark_as_observer();
   return true;
 }
 
@@ -271,7 +272,8 @@ SessionStatus SessionPeers::get_status() const {
   SessionStatus status{.session_id = session_id_,
                        .account = stream.get_account(),
                        .weight = stream.get_weight(),
-                       .is_desktop_attached = desktop_ != nullptr};
+                       .is_desktop_attached = desktop_ != nullptr,
+                       .observer = stream.get_claims().observer};
   if (connection_ != nullptr) {
     if (status.account.empty()) status.account = client_->stream.get_account();
     status.client_address = client_->stream.get_peer_address();

@@ -80,7 +80,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       start_delay_(request, now),
       first_frame_index_(request.first_frame_index),
       is_keyframe_next_(request.is_keyframe_next),
-      resume_deadline_(now + kSlowResumeDuration),
+      resume_deadline_(desktop.get_claims().observer ? kNever : now + kSlowResumeDuration),
       queue_(request.first_frame_index, *this) {
   connection_.activate_connection(request, *this, now);
   if (request.is_keyframe_next) queue_.expect_answer();

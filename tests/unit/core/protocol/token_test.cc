@@ -37,6 +37,36 @@ TEST(TokenTest, RefusesEveryModificationAndTruncation) {
   }
 }
 
+TEST(TokenTest, SealsAndAuthenticatesTheLargestClaimsOfAnObserver) {
+  TokenClaims claims{
+      .session_id = UINT64_MAX,
+      .account = std::string(kMaxAccountSize, 'a'),
+      .weight = kMaxWeight,
+      .issue_time = WallTime::max(),
+      .expiry_time = WallTime::max(),
+      .admission_time = WallTime::max(),
+      .max_rate = kMaxRateLimit,
+      .policy_version = PolicyVersion{INT64_MAX, INT64_MAX},
+      .preferred_zone_hash = UINT32_MAX,
+      .observer = ObserverClaims{UINT64_MAX - 1, parse_permissions("listen"), std::string(kMaxObserverNameSize, 'n')}};
+  const Token token = issue_token({UINT32_MAX}, claims);
+  const std::string text = format_token(token);
+  EXPECT_EQ(parse_token(text).value().claims, token.claims);
+  EXPECT_EQ(open_identity({UINT32_MAX}, encode_identity(token)).value().claims, token.claims);
+  for (std::size_t size = 0; size < text.size(); ++size) EXPECT_FALSE(parse_token(text.substr(0, size))) << size;
+
+  Token forged = token;
+  forged.claims.observer.value().permissions = parse_permissions("listen,input");
+  EXPECT_FALSE(verify_token({UINT32_MAX}, forged));
+  for (const std::string& name : {std::string(kMaxObserverNameSize + 1, 'n'), std::string("a\0b", 3)}) {
+    claims.observer.value().name = name;
+    EXPECT_THROW(std::ignore = issue_token(kKey, claims), InputError);
+  }
+  for (const char* list : {"", "watch,", "watch input", "video"}) {
+    EXPECT_THROW(std::ignore = parse_permissions(list), InputError) << list;
+  }
+}
+
 TEST(TokenTest, AuthenticatesTheAdmissionTime) {
   Token token = issue_token(kKey, create_claims());
   token.claims.admission_time = token.claims.issue_time + 1h;

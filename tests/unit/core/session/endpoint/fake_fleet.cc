@@ -177,6 +177,7 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
       [&](const PeerMessage& message) { handle_peer_message(gateway, message); },
       [](const DeferredMessage& /*message*/) {},
       [](const OpenMonitors& /*message*/) {},
+      [](const ObserverRefusal& /*message*/) {},
       [](UnknownMessage /*message*/) { ADD_FAILURE() << "the desktop sent an unknown message"; },
       [&](const TokenRenewal& /*renewal*/) { ++gateway.renewal_count; },
       [&](const Close& close) { close_connections(gateway, close); },

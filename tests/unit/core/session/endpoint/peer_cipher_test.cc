@@ -58,6 +58,12 @@ TEST_F(PeerCipherTest, RejectsEveryChangeOfPayloadOrContext) {
 TEST_F(PeerCipherTest, RejectsKeyShareOfAnotherSecretSessionOrRole) {
   EXPECT_FALSE(desktop_.add_peer(PeerCipher(5, Role::client, 3, {}).get_key_share()));
   EXPECT_FALSE(desktop_.add_peer(PeerCipher(6, Role::client, 3, secret_).get_key_share()));
+  const ObserverClaims watcher{4, parse_permissions("watch")};
+  const KeyShare watcher_share = PeerCipher(5, Role::client, 3, secret_, watcher).get_key_share();
+  EXPECT_FALSE(desktop_.add_peer(watcher_share));
+  EXPECT_FALSE(
+      PeerCipher(5, Role::desktop, 1, secret_, ObserverClaims{4, parse_permissions("input")}).add_peer(watcher_share));
+  EXPECT_TRUE(PeerCipher(5, Role::desktop, 1, secret_, watcher).add_peer(watcher_share));
   EXPECT_FALSE(desktop_.add_peer(desktop_.get_key_share()));
   KeyShare substituted = PeerCipher(5, Role::client, 3, secret_).get_key_share();
   substituted.public_key = KeyPair().get_public_key();

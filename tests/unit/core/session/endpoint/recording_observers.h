@@ -47,6 +47,10 @@ struct RecordingClient : RecordingObserver<ClientObserver> {
   }
   void handle_cursor_shape(ByteView shape, Timestamp /*now*/) override { shapes.emplace_back(view_as_text(shape)); }
   void handle_cursor(ByteView payload, Timestamp /*now*/) override { cursors.emplace_back(view_as_text(payload)); }
+  void handle_user_audio(const AudioFrame& frame, Timestamp /*now*/) override {
+    user_audio_indexes.push_back(frame.index);
+  }
+  void handle_input_ownership(bool has_input, Timestamp /*now*/) override { input_ownerships.push_back(has_input); }
   void handle_input_unconfirmed(std::uint64_t first_index, std::uint64_t event_count, Timestamp /*now*/) override {
     for (std::uint64_t offset = 0; offset < event_count; ++offset) unconfirmed_indexes.push_back(first_index + offset);
   }
@@ -55,6 +59,8 @@ struct RecordingClient : RecordingObserver<ClientObserver> {
   std::vector<std::string> shapes;
   std::vector<std::string> cursors;
   std::vector<std::uint64_t> unconfirmed_indexes;
+  std::vector<std::uint64_t> user_audio_indexes;
+  std::vector<bool> input_ownerships;
 };
 
 }  // namespace vuora

@@ -109,14 +109,25 @@ FleetDesktop& TestFleet::start_desktop(std::shared_ptr<std::uint8_t> region) {
   }
   desktop.region = region;
   config.record_region = std::move(region);
-  desktop.session = create_desktop_session(config, {}, desktop, desktop, get_time());
+  const auto record_change = [&desktop](const ObserverState& state, Timestamp /*now*/) {
+    const char* presence = state.is_present ? " present" : " absent";
+    desktop.observer_changes.push_back(std::to_string(state.id) + (state.has_input ? " has_input" : presence));
+  };
+  const auto record_audio = [&desktop](SessionId observer_id, const AudioFrame& /*frame*/, Timestamp /*now*/) {
+    desktop.observer_audio_senders.push_back(observer_id);
+  };
+  desktop.session = admits_observers ? create_observed_desktop(config, {}, {record_change, record_audio}, desktop,
+                                                               desktop, get_time())
+                                     : create_desktop_session(config, {}, desktop, desktop, get_time());
   desktop.endpoint_ = desktop.session.get();
   return desktop;
 }
 
-FleetClient& TestFleet::start_client() {
+FleetClient& TestFleet::start_client(const std::optional<Token>& token) {
   FleetClient& client = clients.emplace_back(*this);
-  client.session = create_client_session(create_config(Role::client, client), client, pool_, client, get_time());
+  EndpointConfig config = create_config(Role::client, client);
+  if (token) config.token = *token;
+  client.session = create_client_session(config, client, pool_, client, get_time());
   client.endpoint_ = client.session.get();
   return client;
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "core/session/endpoint/observed_desktop.h"
 #include "core/session/endpoint/recording_observers.h"
 #include "core/session/gateway/test_gateway.h"
 
@@ -85,7 +86,9 @@ struct FleetDesktop final : FleetEnd, RecordingDesktop {
   std::multimap<FrameIndex, LossReason> loss_reasons;
   std::vector<std::uint32_t> changed_channels;
   std::size_t answered_grant_count = 0;
-  bool answers_losses = false;  // With a frame, inside the callback.
+  bool answers_losses = false;                // With a frame, inside the callback.
+  std::vector<std::string> observer_changes;  // Such as "7 present", "7 has_input" or "7 absent".
+  std::vector<SessionId> observer_audio_senders;
 };
 
 struct FleetClient final : FleetEnd, RecordingClient {
@@ -107,7 +110,8 @@ class TestFleet {
 
   /// `region` is the memory of its state file, if it has one.
   FleetDesktop& start_desktop(std::shared_ptr<std::uint8_t> region = nullptr);
-  FleetClient& start_client();
+  /// By default it is the user's.
+  FleetClient& start_client(const std::optional<Token>& token = std::nullopt);
   void run_for(Duration duration);
 
   /// A cut drops datagrams, and delays dials and stream messages until it ends.
@@ -121,6 +125,7 @@ class TestFleet {
   std::vector<std::string> seed_addresses;  // Of the next end that starts.
   ByteVector broker_secret;                 // Of the same.
   Duration wall_clock_error{};              // Of the same.
+  bool admits_observers = false;            // Of the same.
   Duration gateway_clock_error{};
   Duration desktop_delay{};  // One way.
   Duration client_delay{};
