@@ -30,6 +30,5 @@ pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(libpq REQUIRED IMPORTED_TARGET libpq)
-# The gateway depends on details of this version, which tests/unit/platform/quic checks.
-pkg_check_modules(ngtcp2 REQUIRED IMPORTED_TARGET libngtcp2=0.12.1 libngtcp2_crypto_gnutls gnutls)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+include(cmake/ngtcp2.cmake)

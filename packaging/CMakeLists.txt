@@ -5,6 +5,7 @@ install(FILES vuora-gateway.service DESTINATION lib/systemd/system COMPONENT gat
 install(FILES 60-vuora-gateway.conf DESTINATION lib/sysctl.d COMPONENT gateway)
 install(FILES vuora-gateway.modules DESTINATION lib/modules-load.d RENAME vuora-gateway.conf COMPONENT gateway)
 install(DIRECTORY monitoring DESTINATION share/vuora COMPONENT gateway)
+install(FILES "${VUORA_NGTCP2_DIRECTORY}/COPYING" DESTINATION share/vuora RENAME ngtcp2-license.txt COMPONENT gateway)
 install(SCRIPT install_documents.cmake COMPONENT gateway)
 install(TARGETS vuora-lab COMPONENT lab)
 install(DIRECTORY ../data/traces DESTINATION share/vuora COMPONENT lab)

@@ -1,12 +1,21 @@
 #!/usr/bin/env bash
-# Sourced by the scripts that compile Debian's source packages for another platform.
+# Sourced by the scripts that compile Debian's source packages themselves.
+
+# The arguments are options of apt-get.
+list_debian_sources() {
+  # shellcheck disable=SC2016  # apt expands the fields.
+  apt-get "$@" indextargets --format 'deb-src $(REPO_URI) $(RELEASE) main' 'Origin: Debian' | sort -u
+}
 
 # Unpacks source packages into the current directory, with private package lists, so that the host's apt sources stay
 # as they are. NAME/trixie selects Debian 13's version.
 unpack_source_packages() {
   mkdir -p lists/partial
-  # shellcheck disable=SC2016  # apt expands the fields.
-  apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) main' 'Origin: Debian' | sort -u >host.list
+  list_debian_sources >host.list
+  if [[ ! -s host.list ]]; then # The host has no package lists, as in most containers.
+    apt-get -qq -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD" update
+    list_debian_sources -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD" >host.list
+  fi
   { cat host.list; [[ $* != */trixie* ]] || sed -n 's/ bookworm / trixie /p' host.list; } >sources.list
   local apt_options=(-qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=-
     -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD")

@@ -31,7 +31,7 @@ vuora_add_library(core/session/gateway vuora_core_transport vuora_core_scheduler
 vuora_add_library(platform/text vuora_platform_io nlohmann_json::nlohmann_json PkgConfig::tomlplusplus ${CSV_LIBRARY})
 vuora_add_library(platform/http vuora_platform_io nlohmann_json::nlohmann_json PkgConfig::httplib spdlog::spdlog)
 vuora_add_library(platform/websocket vuora_platform_http)
-vuora_add_library(platform/quic vuora_platform_io PkgConfig::ngtcp2)
+vuora_add_library(platform/quic vuora_platform_io ngtcp2)
 vuora_add_library(gateway/webtransport vuora_core_session_gateway vuora_platform_quic)
 vuora_add_library(gateway/archive vuora_core_ledger vuora_platform_text spdlog::spdlog SQLite::SQLite3 PkgConfig::libpq)
 vuora_add_library(gateway/directory vuora_platform_http vuora_platform_text spdlog::spdlog)

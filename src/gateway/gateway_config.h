@@ -39,7 +39,7 @@ struct GatewayConfig {
   std::string metrics_bind_address;
   int dscp = 0;
   CertificateFiles browser_certificate;
-  BrowserTransport browser_transport = BrowserTransport::websocket;
+  BrowserTransport browser_transport = BrowserTransport::webtransport;
 
   std::vector<FleetMember> gateways;
   EtcdConfig etcd;

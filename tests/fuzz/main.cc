@@ -22,6 +22,8 @@ auto select_target() {
                                                                {"token_identity", fuzz_token_identity},
                                                                {"client_hello", fuzz_client_hello},
                                                                {"websocket", fuzz_websocket},
+                                                               {"quic_packet", fuzz_quic_packet},
+                                                               {"quic_frames", fuzz_quic_frames},
                                                                {"ledger_log", fuzz_ledger_log},
                                                                {"archive_record", fuzz_archive_record},
                                                                {"archive_block", fuzz_archive_block},

@@ -19,6 +19,8 @@ void fuzz_token(ByteView input);
 void fuzz_token_identity(ByteView input);
 void fuzz_client_hello(ByteView input);
 void fuzz_websocket(ByteView input);
+void fuzz_quic_packet(ByteView input);
+void fuzz_quic_frames(ByteView input);
 void fuzz_ledger_log(ByteView input);
 void fuzz_archive_record(ByteView input);
 void fuzz_archive_block(ByteView input);

@@ -23,9 +23,9 @@ DATAGRAM_HEADER = struct.Struct(">BI")  # The record type and the size.
 DATAGRAM_RECORD_TYPE = 0x41
 
 
-def capture_packets(command):
-    """Returns the exit code of `command`, and the IPv4 TCP packets that arrived while it ran."""
-    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP) as capture:
+def capture_packets(command, protocol=socket.IPPROTO_TCP):
+    """Returns the exit code of `command`, and the IPv4 packets of `protocol` that arrived while it ran."""
+    with socket.socket(socket.AF_INET, socket.SOCK_RAW, protocol) as capture:
         capture.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
         with contextlib.suppress(PermissionError):  # In a user namespace, net.core.rmem_max applies.
             capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, RECEIVE_BUFFER_BYTES)

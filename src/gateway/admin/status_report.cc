@@ -304,7 +304,7 @@ Json describe_session(SessionId session_id, const std::vector<Json>& connections
     // A gateway that was cut off may still hold an older epoch.
     if (connection.value("epoch", Epoch{}) > report.value("epoch", Epoch{})) report.update(connection);
     Json& row = gateways.emplace_back();
-    for (const char* name : {"gateway_id", "role", "desktop_attached", "client_attached", "error"}) {
+    for (const char* name : {"gateway_id", "role", "desktop_attached", "client_attached", "transport", "error"}) {
       if (connection.contains(name)) row[name] = connection[name];
     }
   }

@@ -7,12 +7,6 @@
 
 namespace vuora {
 
-/// A connection that has finished its handshake, on its way to the worker of the session that its datagram names.
-struct HandedConnection {
-  std::unique_ptr<WebTransportConnection> connection;
-  ByteVector first_datagram;
-};
-
 /// What one call takes from a QuicInbox.
 struct QuicBatch {
   struct Packet {
@@ -32,7 +26,7 @@ struct QuicBatch {
     }
   }
 
-  std::vector<HandedConnection> connections;
+  std::vector<OpenedConnection> connections;
   std::vector<Packet> packets;
   ByteVector bytes;
 };
@@ -56,7 +50,7 @@ class QuicInbox {
   }
 
   /// The acceptor's CPU budget bounds these.
-  void push_connection(HandedConnection connection) {
+  void push_connection(OpenedConnection connection) {
     const std::scoped_lock lock(mutex_);
     batch_.connections.push_back(std::move(connection));
     signal_event();

@@ -83,14 +83,14 @@ bool WebTransportAcceptor::send_packet(const QuicPacket& packet) {
   return segments.accepted_count > 0;
 }
 
-void WebTransportAcceptor::handle_connection(std::unique_ptr<WebTransportConnection> connection,
-                                             ByteVector first_datagram, std::vector<ByteVector> unread_packets) {
-  const std::size_t owner = compute_shard_index(read_session_id(first_datagram).value_or(0), router_.get_shard_count());
+void WebTransportAcceptor::handle_connection(OpenedConnection opened, std::vector<ByteVector> unread_packets) {
+  const std::size_t owner =
+      compute_shard_index(read_session_id(opened.first_datagram).value_or(0), router_.get_shard_count());
   QuicInbox& inbox = router_.get_inbox(owner);
-  QuicPacket packet{.peer_address = connection->get_peer_address()};
+  QuicPacket packet{.peer_address = opened.peer_address};
   // The worker may remove the key as soon as it has the connection. A packet that arrives in between is lost.
-  router_.set_owner(connection->get_key(), owner);
-  inbox.push_connection({std::move(connection), std::move(first_datagram)});
+  router_.set_owner(opened.connection->get_key(), owner);
+  inbox.push_connection(std::move(opened));
   for (const ByteVector& bytes : unread_packets) {
     packet.bytes = bytes;
     std::ignore = inbox.push_packet(packet, get_monotonic_time(), true);

@@ -26,8 +26,7 @@ class WebTransportAcceptor final : private WebTransportListener::Observer {
   QuicCredentials get_credentials() override;
   void add_key(QuicKey key) override { router_.set_owner(key, QuicRouter::kAcceptor); }
   void remove_key(QuicKey key) override { router_.remove_key(key); }
-  void handle_connection(std::unique_ptr<WebTransportConnection> connection, ByteVector first_datagram,
-                         std::vector<ByteVector> unread_packets) override;
+  void handle_connection(OpenedConnection opened, std::vector<ByteVector> unread_packets) override;
 
   void run_thread(const std::stop_token& stop_token);
   void read_packets();

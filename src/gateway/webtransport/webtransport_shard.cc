@@ -26,63 +26,63 @@ void WebTransportShard::read_packets() {
   has_routed_packets_ = false;
   router_.get_inbox(shard_index_).take_batch(batch_);
   const Timestamp now = get_monotonic_time();
-  for (HandedConnection& handed : batch_.connections) add_connection(std::move(handed), now);
+  for (OpenedConnection& opened : batch_.connections) add_connection(std::move(opened), now);
   batch_.visit_packets([&](const QuicPacket& packet, Timestamp arrival_time) {
     const auto entry = quic_ids_.find(read_quic_key(packet.bytes).value());
     if (entry == quic_ids_.end()) return;
     const QuicId quic_id = entry->second;
     Connection& connection = connections_.at(quic_id);
-    const bool was_bound = connection.authenticated_address.has_value();
+    const bool was_bound = connection.is_bound;
     // Only the peer's own packets count, so that a stranger who has seen the connection id cannot end the connection.
-    if (packet.peer_address == connection.quic->get_peer_address()) ++connection.unauthenticated_count;
+    if (packet.peer_address == connection.peer_address) ++connection.unauthenticated_count;
     const auto handle_datagram = [&](MutableByteView datagram) {
-      deliver_datagram(quic_id, connection, datagram, arrival_time, now);
+      deliver_datagram(connection, {datagram, {.address = packet.peer_address, .quic_id = quic_id}, arrival_time}, now);
     };
-    connection.quic->read_packet(packet, now, std::cref(handle_datagram));
+    connection.quic->read_packet(packet.bytes, now, std::cref(handle_datagram));
     if (connection.quic->is_closed() ||
         connection.unauthenticated_count > (was_bound ? kMaxUnauthenticatedCount : kMaxUnboundPacketCount)) {
       remove_connection(quic_id);
-    } else if (!was_bound && connection.authenticated_address) {
+    } else if (!was_bound && connection.is_bound) {
       limit_connections(connection);
     }
   });
 }
 
-void WebTransportShard::add_connection(HandedConnection handed, Timestamp now) {
+void WebTransportShard::add_connection(OpenedConnection opened, Timestamp now) {
   if (connections_.size() == std::numeric_limits<QuicId>::max())
-    return router_.remove_key(handed.connection->get_key());
+    return router_.remove_key(opened.connection->get_key());
   do {
     ++last_quic_id_;
   } while (last_quic_id_ == 0 || connections_.contains(last_quic_id_));
-  quic_ids_[handed.connection->get_key()] = last_quic_id_;
+  quic_ids_[opened.connection->get_key()] = last_quic_id_;
   Connection& connection =
-      connections_[last_quic_id_] = {.quic = std::move(handed.connection),
-                                     .session_id = read_session_id(handed.first_datagram).value_or(0),
+      connections_[last_quic_id_] = {.quic = std::move(opened.connection),
+                                     .session_id = read_session_id(opened.first_datagram).value_or(0),
+                                     .peer_address = opened.peer_address,
                                      .expiry_time = now + kUnboundTimeout};
-  deliver_datagram(last_quic_id_, connection, handed.first_datagram, now, now);
+  deliver_datagram(connection, {opened.first_datagram, {.address = opened.peer_address, .quic_id = last_quic_id_}, now},
+                   now);
   limit_connections(connection);
 }
 
-void WebTransportShard::deliver_datagram(QuicId quic_id, Connection& connection, MutableByteView datagram,
-                                         Timestamp arrival_time, Timestamp now) {
-  if (read_session_id(datagram) != connection.session_id) return;
-  const SocketAddress& address = connection.quic->get_peer_address();
+void WebTransportShard::deliver_datagram(Connection& connection, const DatagramArrival& arrival, Timestamp now) {
+  if (read_session_id(arrival.bytes) != connection.session_id) return;
   const std::uint64_t rejected_count = shard_.count_rejected_datagrams();
-  shard_.prepare_datagram_input(datagram);
-  shard_.handle_datagram({datagram, {.address = address, .quic_id = quic_id}, arrival_time}, now);
+  shard_.prepare_datagram_input(arrival.bytes);
+  shard_.handle_datagram(arrival, now);
   if (shard_.count_rejected_datagrams() != rejected_count) return;
   connection.expiry_time = now + kBoundTimeout;
   connection.unauthenticated_count = 0;
-  if (std::exchange(connection.authenticated_address, address) != address)
-    router_.set_owner(connection.quic->get_key(), shard_index_, address);
+  if (std::exchange(connection.is_bound, true) && connection.peer_address == arrival.route.address) return;
+  connection.peer_address = arrival.route.address;
+  router_.set_owner(connection.quic->get_key(), shard_index_, connection.peer_address);
 }
 
 void WebTransportShard::limit_connections(const Connection& changed) {
-  const bool is_bound = changed.authenticated_address.has_value();
+  const bool is_bound = changed.is_bound;
   std::vector<std::pair<Timestamp, QuicId>> peers;
   for (const auto& [quic_id, connection] : connections_) {
-    if (connection.authenticated_address.has_value() == is_bound &&
-        (!is_bound || connection.session_id == changed.session_id)) {
+    if (connection.is_bound == is_bound && (!is_bound || connection.session_id == changed.session_id)) {
       peers.emplace_back(connection.expiry_time, quic_id);
     }
   }
@@ -129,7 +129,8 @@ void WebTransportShard::send_bursts(std::span<OutgoingBurst> bursts, UdpSender& 
       if (segments.accepted_count * segments.segment_size < segments.bytes.size())
         source.burst->has_send_error = segments.has_send_error;
     } else if (segments.accepted_count > 0) {
-      source.connection->record_sent_packet(control_packets_[source.control_packet_index]);
+      source.connection->record_sent_packet(control_packets_[source.control_packet_index],
+                                            segments.destination.ip_version);
     }
   }
 }
@@ -157,11 +158,11 @@ std::size_t WebTransportShard::write_burst(OutgoingBurst& outgoing, MutableByteV
   const SocketAddress* const source = local_address != SocketAddress{} ? &local_address : nullptr;
   for (std::size_t index = first_control_index; index < control_packets_.size(); ++index) {
     const QuicControlPacket& packet = control_packets_[index];  // Its bytes stay in place if the list grows.
-    segments_.push_back({packet.bytes, packet.bytes.size(), packet.destination, 0, source});
+    segments_.push_back({packet.bytes, packet.bytes.size(), burst.route.address, 0, source});
     segment_sources_.push_back({.connection = &connection, .control_packet_index = index});
   }
   if (count == 0) return 0;
-  segments_.push_back({output.first(count * packet_size), packet_size, connection.get_peer_address(), 0, source});
+  segments_.push_back({output.first(count * packet_size), packet_size, burst.route.address, 0, source});
   segments_.back().permits_segmentation = burst.permits_segmentation;
   segment_sources_.push_back({.burst = &outgoing});
   return count * packet_size;

@@ -44,7 +44,8 @@ class WebTransportShard {
   struct Connection {
     std::unique_ptr<WebTransportConnection> quic;
     SessionId session_id = 0;
-    std::optional<SocketAddress> authenticated_address;  // Unset until a session has accepted a datagram.
+    SocketAddress peer_address;  // Of the latest authentic datagram, or else of the handshake.
+    bool is_bound = false;       // The session has accepted a datagram.
     Timestamp expiry_time;
     int unauthenticated_count = 0;  // Packets since the latest authentic datagram.
   };
@@ -57,9 +58,8 @@ class WebTransportShard {
   };
 
   [[nodiscard]] bool route_quic_packet(const ReceivedSegments& datagram);
-  void add_connection(HandedConnection handed, Timestamp now);
-  void deliver_datagram(QuicId quic_id, Connection& connection, MutableByteView datagram, Timestamp arrival_time,
-                        Timestamp now);
+  void add_connection(OpenedConnection opened, Timestamp now);
+  void deliver_datagram(Connection& connection, const DatagramArrival& arrival, Timestamp now);
   /// Applies the limit that a new or newly bound connection may exceed. It invalidates `changed`.
   void limit_connections(const Connection& changed);
   void remove_connection(QuicId quic_id);

@@ -38,10 +38,10 @@ std::optional<std::variant<AddressValidator::Retry, ValidatedInitial>> AddressVa
   QuicPath path(packet.peer_address);
   const ngtcp2_addr& peer = path.get_path()->remote;
 
-  if (header.token.len > 0 && header.token.base[0] == NGTCP2_CRYPTO_TOKEN_MAGIC_RETRY) {
+  if (header.tokenlen > 0 && header.token[0] == NGTCP2_CRYPTO_TOKEN_MAGIC_RETRY) {
     ngtcp2_cid original_id{};
-    if (ngtcp2_crypto_verify_retry_token(&original_id, header.token.base, header.token.len, secret_.data(),
-                                         secret_.size(), header.version, peer.addr, peer.addrlen, &header.dcid,
+    if (ngtcp2_crypto_verify_retry_token(&original_id, header.token, header.tokenlen, secret_.data(), secret_.size(),
+                                         header.version, peer.addr, peer.addrlen, &header.dcid,
                                          kRetryTokenLifetime.count(), to_quic_time(now)) != 0) {
       return std::nullopt;
     }

@@ -30,7 +30,6 @@ class QuicPath {
   QuicPath& operator=(const QuicPath&) = delete;
 
   [[nodiscard]] ngtcp2_path* get_path() { return &path_; }
-  [[nodiscard]] SocketAddress get_peer_address() const { return decode_sockaddr(remote_); }
 
  private:
   sockaddr_storage local_{};

@@ -8,8 +8,8 @@
 #include "core/protocol/aead.h"
 #include "core/protocol/datagram_prefix.h"
 #include "platform/io/random.h"
-#include "platform/quic/bounded_allocator.h"
 #include "platform/quic/control_packet_tracker.h"
+#include "platform/quic/counting_allocator.h"
 #include "platform/quic/gnutls_result.h"
 #include "platform/quic/ngtcp2_values.h"
 
@@ -19,9 +19,10 @@ namespace {
 /// ngtcp2's congestion window never falls below twice its packet size. This is the largest that it accepts, so the
 /// window stays above 33 MB, and the buffer of each write sets the real size. See journal/webtransport.md.
 constexpr std::size_t kNominalPacketSize = (1 << 24) - 1;
-/// The second limit holds the packets of 100 Mbps that a silence of 3 s leaves unacknowledged.
+/// A peer can make ngtcp2's queues grow. The second limit holds the packets of 100 Mbps that a silence of 3 s leaves
+/// unacknowledged.
 constexpr std::size_t kMaxHandshakeMemory = 256'000;
-constexpr std::size_t kMaxConnectionMemory = 4'000'000;
+constexpr std::size_t kMaxConnectionMemory = 5'000'000;
 /// A handshake's flight has fewer.
 constexpr int kMaxConsecutiveControlPackets = 4;
 
@@ -57,6 +58,7 @@ ngtcp2_transport_params create_transport_parameters(const ValidatedInitial& init
   parameters.initial_max_stream_data_bidi_remote = parameters.initial_max_stream_data_uni = 8'192;
   parameters.initial_max_data = 32'768;
   parameters.max_idle_timeout = Duration{15s}.count();
+  parameters.disable_active_migration = 1;
   parameters.max_udp_payload_size = kMaxDatagramSize;
   parameters.max_datagram_frame_size = UINT16_MAX;
   parameters.max_ack_delay = Duration{kMaxQuicAckDelay + 10ms}.count();
@@ -64,7 +66,7 @@ ngtcp2_transport_params create_transport_parameters(const ValidatedInitial& init
   ngtcp2_cid_init(&parameters.original_dcid, initial.original_connection_id.data(),
                   initial.original_connection_id.size());
   parameters.retry_scid = header.dcid;
-  parameters.retry_scid_present = 1;
+  parameters.original_dcid_present = parameters.retry_scid_present = 1;
   return parameters;
 }
 
@@ -74,7 +76,6 @@ class WebTransportConnection::State {
  public:
   State(const ValidatedInitial& initial, QuicCredentials credentials, Timestamp now)
       : key(read_quic_key(initial.packet.bytes).value()),
-        peer_address(initial.packet.peer_address),
         local_address(initial.packet.local_address),
         credentials_(std::move(credentials)) {
     tracker.add_counters(initial.retries);
@@ -82,16 +83,10 @@ class WebTransportConnection::State {
     create_tls_session();
   }
 
-  void read_packet(const QuicPacket& packet, Timestamp now, const DatagramHandler& handle_datagram) {
+  void read_packet(ByteView packet, Timestamp now, const DatagramHandler& handle_datagram) {
     if (!enter_library(now)) return;
     handle_datagram_ = &handle_datagram;
-    is_closed = ngtcp2_conn_read_pkt(quic_.get(), QuicPath(packet.peer_address).get_path(), nullptr,
-                                     packet.bytes.data(), packet.bytes.size(), time_) != 0;
-    if (packet.peer_address == peer_address) return;
-    const ngtcp2_addr& remote = ngtcp2_conn_get_path(quic_.get())->remote;
-    sockaddr_storage storage{};
-    std::memcpy(&storage, remote.addr, remote.addrlen);
-    peer_address = decode_sockaddr(storage);
+    is_closed = ngtcp2_conn_read_pkt(quic_.get(), path_.get_path(), nullptr, packet.data(), packet.size(), time_) != 0;
   }
 
   bool write_datagram(ByteView datagram, MutableByteView output, Timestamp now,
@@ -101,9 +96,8 @@ class WebTransportConnection::State {
                                            {const_cast<std::uint8_t*>(datagram.data()), datagram.size()}}};
     for (int attempt = 0; attempt < kMaxConsecutiveControlPackets && enter_library(now); ++attempt) {
       padded_packet_ = output;
-      const ngtcp2_ssize size =
-          ngtcp2_conn_writev_datagram(quic_.get(), output_path_.get_path(), nullptr, output.data(), output.size(),
-                                      &has_datagram_, 0, 0, parts.data(), parts.size(), time_);
+      const ngtcp2_ssize size = ngtcp2_conn_writev_datagram(quic_.get(), nullptr, nullptr, output.data(), output.size(),
+                                                            &has_datagram_, 0, 0, parts.data(), parts.size(), time_);
       is_closed = size < 0;
       if (std::exchange(has_datagram_, 0) != 0 || is_closed) return !is_closed;
       if (size > 0) {
@@ -123,8 +117,8 @@ class WebTransportConnection::State {
     const ngtcp2_vec bytes{const_cast<std::uint8_t*>(stream.bytes.data()), stream.bytes.size()};
     ngtcp2_ssize written_size = -1;
     const ngtcp2_ssize size =
-        ngtcp2_conn_writev_stream(quic_.get(), output_path_.get_path(), nullptr, packet.data(), packet.size(),
-                                  &written_size, 0, stream.id, &bytes, stream.bytes.empty() ? 0 : 1, time_);
+        ngtcp2_conn_writev_stream(quic_.get(), nullptr, nullptr, packet.data(), packet.size(), &written_size, 0,
+                                  stream.id, &bytes, stream.bytes.empty() ? 0 : 1, time_);
     if (written_size > 0 && (unsent_streams_.front().bytes = stream.bytes.subspan(written_size)).empty())
       unsent_streams_.erase(unsent_streams_.begin());
     is_closed = size < 0;
@@ -135,7 +129,6 @@ class WebTransportConnection::State {
   [[nodiscard]] ngtcp2_tstamp get_expiry_time() const { return ngtcp2_conn_get_expiry(quic_.get()); }
 
   const QuicKey key;
-  SocketAddress peer_address;
   const SocketAddress local_address;
   bool is_closed = false;
   ControlPacketTracker tracker;
@@ -149,6 +142,7 @@ class WebTransportConnection::State {
   /// Call before each read or write. Returns false if the connection is closed.
   bool enter_library(Timestamp now) {
     running_state = this;
+    is_closed = is_closed || allocator_.get_used_size() > max_memory_;
     if (is_closed || to_quic_time(now) <= time_) return !is_closed;
     time_ = to_quic_time(now);
     is_closed = get_expiry_time() <= time_ && ngtcp2_conn_handle_expiry(quic_.get(), time_) != 0;
@@ -156,8 +150,7 @@ class WebTransportConnection::State {
   }
 
   void append_control_packet(ByteView bytes, std::vector<QuicControlPacket>& control_packets) const {
-    control_packets.push_back(
-        {{bytes.begin(), bytes.end()}, output_path_.get_peer_address(), tracker.get_sealed_packet_id()});
+    control_packets.push_back({{bytes.begin(), bytes.end()}, tracker.get_sealed_packet_id()});
   }
 
   void create_quic_connection(const ValidatedInitial& initial, Timestamp now) {
@@ -167,6 +160,8 @@ class WebTransportConnection::State {
     ngtcp2_settings_default(&settings);
     settings.initial_ts = time_ = to_quic_time(now);
     settings.token = header.token;
+    settings.tokenlen = header.tokenlen;
+    settings.token_type = NGTCP2_TOKEN_TYPE_RETRY;
     settings.cc_algo = NGTCP2_CC_ALGO_RENO;
     settings.max_tx_udp_payload_size = kNominalPacketSize;
     settings.no_tx_udp_payload_size_shaping = settings.no_pmtud = 1;
@@ -174,9 +169,8 @@ class WebTransportConnection::State {
     const ngtcp2_transport_params parameters = create_transport_parameters(initial, header);
     const ngtcp2_callbacks callbacks = create_callbacks();
     ngtcp2_conn* connection = nullptr;
-    if (ngtcp2_conn_server_new(&connection, &header.scid, &header.dcid, QuicPath(peer_address).get_path(),
-                               header.version, &callbacks, &settings, &parameters, allocator_.get_functions(),
-                               this) != 0) {
+    if (ngtcp2_conn_server_new(&connection, &header.scid, &header.dcid, path_.get_path(), header.version, &callbacks,
+                               &settings, &parameters, allocator_.get_functions(), this) != 0) {
       throw std::bad_alloc();
     }
     quic_.reset(connection);
@@ -215,7 +209,7 @@ class WebTransportConnection::State {
   }
 
   /// A QUIC client sends no TLS message after its handshake.
-  static int receive_crypto_data(ngtcp2_conn* quic, ngtcp2_crypto_level level, std::uint64_t offset,
+  static int receive_crypto_data(ngtcp2_conn* quic, ngtcp2_encryption_level level, std::uint64_t offset,
                                  const std::uint8_t* bytes, std::size_t size, void* user_data) {
     if (ngtcp2_conn_get_handshake_completed(quic) != 0) return NGTCP2_ERR_CRYPTO;
     return ngtcp2_crypto_recv_crypto_data_cb(quic, level, offset, bytes, size, user_data);
@@ -251,8 +245,8 @@ class WebTransportConnection::State {
   }
 
   /// The settings leave with the handshake's first flight, which saves a round trip.
-  static int queue_settings(ngtcp2_conn* quic, ngtcp2_crypto_level level, void*) {
-    if (level != NGTCP2_CRYPTO_LEVEL_APPLICATION) return 0;
+  static int queue_settings(ngtcp2_conn* quic, ngtcp2_encryption_level level, void*) {
+    if (level != NGTCP2_ENCRYPTION_LEVEL_1RTT) return 0;
     std::int64_t stream_id = 0;
     if (ngtcp2_conn_open_uni_stream(quic, &stream_id, nullptr) != 0) return NGTCP2_ERR_CALLBACK_FAILURE;
     running_state->unsent_streams_.push_back({stream_id, kSettingsStream});
@@ -272,7 +266,7 @@ class WebTransportConnection::State {
     State& self = *running_state;
     if (size == 0 || *bytes != kQuarterStreamId || self.max_packet_size_ == 0 || !self.unsent_streams_.empty())
       return 0;
-    self.allocator_.set_limit(kMaxConnectionMemory);
+    self.max_memory_ = kMaxConnectionMemory;
     // The bytes are in ngtcp2's buffer for decrypted packets, which does not read them again.
     (*self.handle_datagram_)({const_cast<std::uint8_t*>(bytes + 1), size - 1});
     return 0;
@@ -281,7 +275,8 @@ class WebTransportConnection::State {
   /// The connection that is in a call of ngtcp2, which gives its cipher callbacks no user data.
   static inline thread_local State* running_state = nullptr;
 
-  BoundedAllocator allocator_{kMaxHandshakeMemory};
+  CountingAllocator allocator_;
+  std::size_t max_memory_ = kMaxHandshakeMemory;
   QuicCredentials credentials_;
   ngtcp2_crypto_conn_ref tls_reference_{[](ngtcp2_crypto_conn_ref*) { return running_state->quic_.get(); }};
   std::unique_ptr<gnutls_session_int, void (*)(gnutls_session_t)> tls_{nullptr, gnutls_deinit};
@@ -293,7 +288,8 @@ class WebTransportConnection::State {
   int has_datagram_ = 0;  // ngtcp2 sets it before it seals the packet.
   std::uint8_t connection_id_serial_ = 0;
   boost::container::static_vector<UnsentStream, 2> unsent_streams_;
-  QuicPath output_path_;
+  /// ngtcp2 sees one constant path. It aborts if a peer returns to an earlier one while MTU discovery is off.
+  QuicPath path_;
 };
 
 WebTransportConnection::WebTransportConnection(const ValidatedInitial& initial, QuicCredentials credentials,
@@ -304,14 +300,11 @@ WebTransportConnection::~WebTransportConnection() = default;
 
 QuicKey WebTransportConnection::get_key() const { return state_->key; }
 
-const SocketAddress& WebTransportConnection::get_peer_address() const { return state_->peer_address; }
-
 const SocketAddress& WebTransportConnection::get_local_address() const { return state_->local_address; }
 
 bool WebTransportConnection::is_closed() const { return state_->is_closed; }
 
-void WebTransportConnection::read_packet(const QuicPacket& packet, Timestamp now,
-                                         const DatagramHandler& handle_datagram) {
+void WebTransportConnection::read_packet(ByteView packet, Timestamp now, const DatagramHandler& handle_datagram) {
   state_->read_packet(packet, now, handle_datagram);
 }
 
@@ -329,9 +322,8 @@ Timestamp WebTransportConnection::get_next_timeout() const {
   return Timestamp{Duration{std::min<ngtcp2_tstamp>(state_->get_expiry_time(), to_quic_time(kNever))}};
 }
 
-void WebTransportConnection::record_sent_packet(const QuicControlPacket& packet) {
-  state_->tracker.record_sent_payload(packet.packet_id,
-                                      compute_wire_size(packet.bytes.size(), packet.destination.ip_version));
+void WebTransportConnection::record_sent_packet(const QuicControlPacket& packet, IpVersion ip_version) {
+  state_->tracker.record_sent_payload(packet.packet_id, compute_wire_size(packet.bytes.size(), ip_version));
 }
 
 QuicControlCounters WebTransportConnection::take_control_counters() { return state_->tracker.take_counters(); }

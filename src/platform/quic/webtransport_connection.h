@@ -12,7 +12,6 @@ namespace vuora {
 /// A UDP payload that QUIC sends for itself.
 struct QuicControlPacket {
   ByteVector bytes;
-  SocketAddress destination;
   std::uint64_t packet_id = 0;
 };
 
@@ -24,7 +23,8 @@ struct ValidatedInitial {
 };
 
 /// The server's side of a QUIC connection with one WebTransport session, which carries only datagrams. It has no
-/// congestion control or pacing, so the caller decides when packets leave. Sans-I/O, and for one thread at a time.
+/// congestion control, pacing or path validation, so the caller decides when and where packets go. Sans-I/O, and for
+/// one thread at a time.
 class WebTransportConnection {
  public:
   using DatagramHandler = std::function<void(MutableByteView)>;
@@ -34,14 +34,12 @@ class WebTransportConnection {
   ~WebTransportConnection();
 
   [[nodiscard]] QuicKey get_key() const;
-  /// It follows a NAT's rebinding.
-  [[nodiscard]] const SocketAddress& get_peer_address() const;
   [[nodiscard]] const SocketAddress& get_local_address() const;
   /// Returns whether the peer has closed the connection or broken the protocol. Nothing is read or written then.
   [[nodiscard]] bool is_closed() const;
 
   /// `handle_datagram` must not call the connection's non-const methods.
-  void read_packet(const QuicPacket& packet, Timestamp now, const DatagramHandler& handle_datagram);
+  void read_packet(ByteView packet, Timestamp now, const DatagramHandler& handle_datagram);
 
   /// Fills `output`, which has kQuicOverhead bytes more than `datagram`, with one packet that also has the pending
   /// acknowledgments. What does not fit is appended to `control_packets`. Returns false if `datagram` cannot leave now.
@@ -53,12 +51,19 @@ class WebTransportConnection {
   [[nodiscard]] Timestamp get_next_timeout() const;
 
   /// Call for each control packet that the kernel has accepted.
-  void record_sent_packet(const QuicControlPacket& packet);
+  void record_sent_packet(const QuicControlPacket& packet, IpVersion ip_version);
   [[nodiscard]] QuicControlCounters take_control_counters();
 
  private:
   class State;
   std::unique_ptr<State> state_;
+};
+
+/// A connection that has finished its handshake, and whose first datagram names a session.
+struct OpenedConnection {
+  std::unique_ptr<WebTransportConnection> connection;
+  SocketAddress peer_address;
+  ByteVector first_datagram;
 };
 
 }  // namespace vuora

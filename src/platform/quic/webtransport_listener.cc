@@ -75,17 +75,19 @@ void WebTransportListener::run_turn(Timestamp now) {
   WebTransportConnection& connection = *pending.connection;
   std::optional<ByteVector> datagram;
   for (; !packets.empty() && !datagram; packets.erase(packets.begin())) {
-    connection.read_packet(view_packet(packets.front()), now,
-                           [&](ByteView bytes) { datagram.emplace(bytes.begin(), bytes.end()); });
+    connection.read_packet(packets.front(), now, [&](ByteView bytes) { datagram.emplace(bytes.begin(), bytes.end()); });
   }
   if (datagram) {
-    observer_.handle_connection(extract_connection(id).connection, std::move(*datagram), std::move(packets));
+    PendingConnection opened = extract_connection(id);
+    observer_.handle_connection({std::move(opened.connection), opened.peer_address, std::move(*datagram)},
+                                std::move(packets));
     return;
   }
   std::vector<QuicControlPacket> answers;
   connection.write_control_packets(now, answers);
   for (const QuicControlPacket& answer : answers) {
-    if (observer_.send_packet(view_packet(answer.bytes))) connection.record_sent_packet(answer);
+    if (observer_.send_packet(view_packet(answer.bytes)))
+      connection.record_sent_packet(answer, pending.peer_address.ip_version);
   }
   pending.retransmission_time = connection.get_next_timeout();
   if (connection.is_closed()) close_connection(id, counters_.failed_count);

@@ -26,9 +26,8 @@ class WebTransportListener {
     /// The packets with `key` belong to the listener, until one of the next two calls.
     virtual void add_key(QuicKey key) = 0;
     virtual void remove_key(QuicKey key) = 0;
-    /// `unread_packets` followed the one with `first_datagram`, and came from the connection's peer address.
-    virtual void handle_connection(std::unique_ptr<WebTransportConnection> connection, ByteVector first_datagram,
-                                   std::vector<ByteVector> unread_packets) = 0;
+    /// `unread_packets` followed the one with the first datagram, from the same address.
+    virtual void handle_connection(OpenedConnection opened, std::vector<ByteVector> unread_packets) = 0;
   };
 
   explicit WebTransportListener(Observer& observer) : observer_(observer) {}

@@ -3,6 +3,7 @@
 import functools
 import http.server
 import os
+import re
 import shutil
 import subprocess
 import threading
@@ -94,7 +95,7 @@ class Browser:
     def list_script_errors(self):
         """Omits failed connections, which the tests cause."""
         messages = [entry["message"] for entry in self.driver.get_log("browser") if entry["level"] == "SEVERE"]
-        return [message for message in messages if "WebSocket connection to" not in message]
+        return [message for message in messages if not re.search("(WebSocket|establish a) connection to", message)]
 
     def close(self):
         self.driver.quit()

@@ -1,6 +1,7 @@
 """Fixtures of the browser tests, which need the output of scripts/build-web."""
 
 import contextlib
+import json
 
 import pytest
 
@@ -32,9 +33,9 @@ def site():
 class BrowserSession:
     """Two gateways with TLS for browsers, and the tokens of one session."""
 
-    def __init__(self, fleet, certificate, browser, site, cleanup):
+    def __init__(self, fleet, certificate, browser, site, cleanup, settings):
         self.gateways = fleet.start_gateways(
-            2, client_certificate_file=certificate[0], client_private_key_file=certificate[1]
+            2, client_certificate_file=certificate[0], client_private_key_file=certificate[1], **settings
         )
         self.gateway_urls = [f"wss://{gateway.settings['client_bind']}" for gateway in self.gateways]
         self.desktop_token, self.client_token = (self.issue_token(role) for role in ("desktop", "client"))
@@ -42,6 +43,12 @@ class BrowserSession:
 
     def issue_token(self, role, **fields):
         return self.gateways[0].call_api("POST", "/v1/tokens", session_id=1, role=role, **fields)[0]["token"]
+
+    def get_transport(self, gateway):
+        """Returns what carries the client's datagrams from `gateway`, or None without a client."""
+        status_code, text = gateway.send_request("GET", "/v1/sessions/1")
+        rows = json.loads(text)["gateways"] if status_code == 200 else []
+        return next((row.get("transport") for row in rows if row["gateway_id"] == gateway.gateway_id), None)
 
     def start_desktop(self, secret=None, options=None):
         desktop = ColorDesktop(self.desktop_token, self.gateways, secret, options)
@@ -61,7 +68,7 @@ class BrowserSession:
 
 @pytest.fixture
 def session(fleet, certificate, browser, site, request):
-    """The last screenshot gets the test's name."""
+    """The parameter is optional, and has settings of the gateways. The last screenshot gets the test's name."""
     with contextlib.ExitStack() as cleanup:
-        yield BrowserSession(fleet, certificate, browser, site, cleanup)
-        browser.save_screenshot(request.node.name)
+        yield BrowserSession(fleet, certificate, browser, site, cleanup, getattr(request, "param", {}))
+        browser.save_screenshot(request.node.originalname)

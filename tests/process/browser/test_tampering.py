@@ -64,7 +64,9 @@ def test_changed_datagrams_never_reach_the_application(fleet, browser, site):
     gateway_address = allocate_address()
     with contextlib.ExitStack() as cleanup:
         proxy = cleanup.enter_context(contextlib.closing(TamperingProxy(gateway_address)))
-        gateway = fleet.add_gateway(client_bind=gateway_address, client_advertise=proxy.address)
+        gateway = fleet.add_gateway(
+            client_bind=gateway_address, client_advertise=proxy.address, browser_transport="websocket"
+        )
         gateway.start_process()
         desktop_token, client_token = (row["token"] for row in gateway.call_api("POST", "/v1/tokens", session_id=1))
         desktop = cleanup.enter_context(contextlib.closing(ColorDesktop(desktop_token, [gateway])))

@@ -23,6 +23,18 @@ TEST(LedgerTotalsTest, SplitsSentTrafficByStateAndCause) {
   EXPECT_EQ(totals.open_record_count, 1);
 }
 
+TEST(LedgerTotalsTest, AddsQuicControlPacketsWhoseFateIsUnknownOnceTheRecordHasEnded) {
+  GatewayRecord record = make_gateway_record(100, make_counters(100, 100));
+  record.quic_control.value = {.sent = make_traffic(5), .delivered = make_traffic(4)};
+  EXPECT_EQ(derive_totals(make_entry(record, RecordOrigin::live)).in_flight, make_traffic(1));
+
+  const LedgerTotals totals = derive_totals(make_entry(record, RecordOrigin::final));
+  EXPECT_EQ(totals.sent, make_traffic(105));
+  EXPECT_EQ(totals.delivered, make_traffic(104));
+  EXPECT_EQ(totals.dropped[DropCause::unknown], make_traffic(1));
+  EXPECT_EQ(totals.incomplete_record_count, 0);
+}
+
 TEST(LedgerTotalsTest, RecordsUncoveredTrafficAsUnknownOnceTheGatewayIsGone) {
   for (const RecordOrigin origin : {RecordOrigin::interrupted, RecordOrigin::handover, RecordOrigin::final}) {
     const LedgerTotals totals = derive_totals(make_entry(make_gateway_record(100, make_counters(90, 90)), origin));

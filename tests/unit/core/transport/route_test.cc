@@ -37,6 +37,37 @@ TEST(RouteTest, UnvalidatedAddressGetsOnlyChallenges) {
   for (const WireDatagram& datagram : path.sent_datagrams) EXPECT_EQ(datagram.get_type(), DatagramType::challenge);
 }
 
+TEST(RouteTest, BothEndsCountQuicOverheadAcrossChangesToAndFromTheTunnel) {
+  TestPath path({.loss_rate = 0.02, .quic_id = 1});
+  path.connect_path();
+  for (const bool blocks_udp : {false, true, false}) {
+    path.conditions.blocks_udp = blocks_udp;
+    path.stream_frames(30'000, 3s);
+    EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, kMaxDatagramSize - (blocks_udp ? 0 : kQuicOverhead));
+  }
+  path.drain_path();
+
+  Traffic expected;
+  for (const WireDatagram& datagram : path.sent_datagrams) {
+    const std::size_t size = datagram.bytes.size() + (datagram.route.is_tunnelled ? 0 : 40);
+    EXPECT_LE(size, kMaxDatagramSize);
+    expected += {1, compute_wire_size(size, IpVersion::v4)};
+  }
+  EXPECT_EQ(path.counters.sent, expected);
+  EXPECT_EQ(path.get_confirmed_loss(), path.dropped);
+}
+
+TEST(RouteTest, QuicRouteSendsOneDatagramSoonAfterEachOfTheClients) {
+  for (const QuicId quic_id : {0, 1}) {
+    TestPath path({.quic_id = quic_id});
+    path.advance_time(1'005ms);
+    const std::size_t initial_count = path.sent_datagrams.size();
+    path.send_client_message(ByteVector(20));
+    path.advance_time(path.conditions.delay + kMaxQuicAckDelay + 1ms);
+    EXPECT_EQ(path.sent_datagrams.size() - initial_count, quic_id);
+  }
+}
+
 TEST(RouteTest, RebindingLosesNoFrame) {
   TestPath path({.delay = 20ms});
   path.connect_path();

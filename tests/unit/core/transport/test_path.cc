@@ -138,7 +138,7 @@ void TestPath::send_datagram(ByteView datagram, bool is_tunnelled) {
   ++client_datagram_count;
   last_client_datagram.assign(datagram.begin(), datagram.end());
   if (!is_tunnelled && (conditions.blocks_udp || datagram.size() > conditions.max_datagram_size || draw_loss())) return;
-  const Route route{conditions.client_address, is_tunnelled};
+  const Route route{conditions.client_address, is_tunnelled, is_tunnelled ? QuicId{} : conditions.quic_id};
   const Duration delay = conditions.delay + (is_tunnelled ? conditions.tunnel_lag : 0ns);
   deliveries_.emplace(now + delay, [this, route, bytes = last_client_datagram]() mutable {
     const std::optional<ByteView> messages = sender.handle_datagram({bytes, route, now}, now);

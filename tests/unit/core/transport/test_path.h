@@ -18,7 +18,7 @@ struct WireDatagram {
   Timestamp due_time;  // When the link delivers it, before any extra delay.
 
   [[nodiscard]] DatagramType get_type() const { return load_header<GatewayHeader>(bytes).get_type(); }
-  [[nodiscard]] WireBytes get_wire_size() const { return compute_wire_size(bytes.size(), route.address.ip_version); }
+  [[nodiscard]] WireBytes get_wire_size() const { return route.compute_wire_size(bytes.size()); }
   [[nodiscard]] bool has_fragment() const { return is_fragment_type(get_type()); }
   [[nodiscard]] bool is_fragment(std::size_t fragment_index) const {
     return has_fragment() &&
@@ -39,6 +39,7 @@ struct PathConditions {
   std::size_t max_accepted_size = kMaxDatagramSize;  // The gateway's kernel refuses a larger datagram.
   std::size_t max_datagram_size = kMaxDatagramSize;  // The link drops a larger datagram, in both directions.
   SocketAddress client_address{.port = 1};
+  QuicId quic_id = 0;  // Of the datagrams that are not tunnelled.
   std::uint32_t socket_drop_count = 0;
   std::function<bool(const WireDatagram&)> should_drop;
   std::function<Duration(const WireDatagram&)> get_extra_delay;
