@@ -1,6 +1,8 @@
 #include "lab/check/gateway_health.h"
 
+#include "lab/check/parallel.h"
 #include "lab/check/promise_limits.h"
+#include "lab/check/short_interruptions.h"
 
 namespace vuora {
 namespace {
@@ -83,9 +85,9 @@ std::vector<Interval> select_fault_intervals(const GatewayRecords& gateway, bool
   return intervals;
 }
 
-IntervalSet find_gray_periods(const GatewayRecords& gateway) {
+/// Returns the periods in which repeated `interruptions` fill as much of a window as promise 5 defines.
+std::vector<Interval> find_interrupted_periods(const IntervalSet& interruptions) {
   std::vector<Interval> periods;
-  const IntervalSet interruptions(select_fault_intervals(gateway, is_short_interruption));
   // No window has more interrupted time than the best of those that begin with an interruption.
   for (const Interval& first : interruptions.get_intervals()) {
     const Interval window{first.begin, first.begin + promise::kGrayWindow};
@@ -94,6 +96,12 @@ IntervalSet find_gray_periods(const GatewayRecords& gateway) {
       periods.push_back({first.begin, members.back().end});
     }
   }
+  return periods;
+}
+
+IntervalSet find_gray_periods(const GatewayRecords& gateway) {
+  std::vector<Interval> periods =
+      find_interrupted_periods(IntervalSet(select_fault_intervals(gateway, is_short_interruption)));
   std::vector<Interval> lossy_phases;
   for (const UplinkPhase& phase : gateway.uplink_phases) {
     if (phase.loss_percent >= promise::kMinGrayLossPercent) lossy_phases.push_back(phase.interval);
@@ -119,7 +127,44 @@ void find_gray_failures(GatewayRecords& gateway) {
   }
 }
 
+/// Returns whether `gateway` has no fault and no degradation from a window before `interval` to its end.
+bool is_healthy(const GatewayRecords& gateway, Interval interval) {
+  if (gateway.is_faulty(interval) || gateway.hangs.intersects(interval)) return false;
+  return gateway.compute_degradation({interval.begin - promise::kGrayWindow, interval.end}) == 0;
+}
+
 }  // namespace
+
+void add_short_interruptions(RunRecords& run) {
+  run_for_each_index(run.judged_gateways.size(), [&](std::size_t index) {
+    GatewayRecords& gateway = run.gateways[run.judged_gateways[index]];
+    std::vector<Interval> interruptions = find_short_interruptions(run, gateway);
+    std::ranges::copy(gateway.interruptions.get_intervals(), std::back_inserter(interruptions));
+    gateway.interruptions = IntervalSet(std::move(interruptions));
+  });
+}
+
+void add_observed_gray_failures(RunRecords& run) {
+  if (run.status.kind != RunKind::real) return;
+  std::vector<std::vector<GrayFailure>> failures(run.gateways.size());
+  run_for_each_index(run.gateways.size(), [&](std::size_t index) {
+    const GatewayRecords& gateway = run.gateways[index];
+    const IntervalSet periods(find_interrupted_periods(gateway.interruptions));
+    for (Interval period : periods.get_intervals()) {
+      // From its next fault on, that fault's own limit applies.
+      for (const Fault& fault : gateway.faults) {
+        if (fault.permits_failover && fault.interval.intersects(period)) period.end = fault.interval.begin - 1ns;
+      }
+      if (gateway.interruptions.compute_overlap(period) < promise::kMinGrayInterruption) continue;
+      const Interval resume{period.begin, period.begin + promise::kMaxGrayResumeTime};
+      const auto is_destination = [&](const GatewayRecords& other) { return is_healthy(other, resume); };
+      if (!gateway.has_gray_failure(period) && std::ranges::any_of(run.gateways, is_destination))
+        failures[index].push_back({period});
+    }
+  });
+  for (std::size_t index = 0; index < failures.size(); ++index)
+    std::ranges::copy(failures[index], std::back_inserter(run.gateways[index].gray_failures));
+}
 
 void derive_gateway_health(RunRecords& run, GatewayId gateway_id) {
   GatewayRecords& gateway = run.gateways[gateway_id];

@@ -10,6 +10,11 @@ inline constexpr Duration kMinObservedStall = 20ms;
 /// Fills in a gateway's stalls, hangs, interruptions, uplink phases and gray failures, from its faults and samples.
 void derive_gateway_health(RunRecords& run, GatewayId gateway_id);
 
+/// Adds to the interruptions of the judged gateways those that only their sessions' frames show.
+void add_short_interruptions(RunRecords& run);
+/// Adds the gray failures that no event injected, where a healthy gateway exists. It needs all gateways' interruptions.
+void add_observed_gray_failures(RunRecords& run);
+
 /// Returns when `gateway` is draining, or has a fault or a gray failure.
 [[nodiscard]] IntervalSet find_unhealthy_periods(const GatewayRecords& gateway);
 /// The same without its gray failures.

@@ -378,7 +378,9 @@ RunRecords::RunRecords(const fs::path& run_directory, Shard run_shard)
           {&session, attachment.interval.clip_to({0s, session.plan.stop_time})});
     }
   }
+  add_short_interruptions(*this);
   exchange_gateway_digests(*this);
+  add_observed_gray_failures(*this);
 }
 
 AttachedLoad RunRecords::compute_load(GatewayId gateway, Duration time) const {
