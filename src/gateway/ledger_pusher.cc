@@ -11,7 +11,7 @@ namespace {
 /// The records of connections that close within this time share a call. It is a fifth of the 100 ms that the loss of a
 /// host may leave in doubt.
 constexpr Duration kMinPushInterval = 20ms;
-/// A choice is renewed after this long, because a more distant gateway may have joined.
+/// A choice is reviewed after this long, because a more distant gateway may have joined.
 constexpr Duration kPeerSelectionInterval = 5s;
 constexpr Duration kMinReturnInterval = 200ms;
 constexpr Duration kReturnRetryInterval = 1s;
@@ -57,16 +57,16 @@ void LedgerPusher::queue_entries(const std::vector<LedgerEntry>& entries) {
 std::optional<FleetMember> LedgerPusher::select_peer(Replica& replica, bool has_failed) {
   const std::scoped_lock lock(mutex_);
   const Timestamp now = get_monotonic_time();
-  if (replica.peer && !has_failed && now < replica.selection_time + kPeerSelectionInterval &&
-      fleet_.has_member(replica.peer->addresses.gateway_id)) {
-    return replica.peer;
-  }
-  const std::optional<FleetMember> failed_peer = has_failed ? replica.peer : std::nullopt;
-  replica.peer.reset();
+  const bool is_usable = replica.peer && !has_failed && fleet_.has_member(replica.peer->addresses.gateway_id);
+  if (is_usable && now < replica.selection_time + kPeerSelectionInterval) return replica.peer;
+  const std::optional<FleetMember> previous = std::exchange(replica.peer, std::nullopt);
   replica.selection_time = now;
   // The first copy gets the most distant gateway, even if the second has it.
   for (FleetMember& peer : list_peers_by_distance(fleet_)) {
-    if (peer == failed_peer || peer == replicas_.front().peer) continue;
+    if ((has_failed && peer == previous) || peer == replicas_.front().peer) continue;
+    // Each further peer uploads the same rows of the archive, and locks them against this gateway's uploads.
+    if (is_usable && compute_peer_distance(fleet_, *previous) >= compute_peer_distance(fleet_, peer))
+      return replica.peer = previous;
     if (peer == replicas_.back().peer) replicas_.back().peer.reset();
     return replica.peer = std::move(peer);
   }

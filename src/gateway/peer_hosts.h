@@ -12,12 +12,16 @@ namespace vuora {
   return get_host(peer.peer_address) != get_host(fleet.get_local_member().peer_address);
 }
 
+/// Returns a higher value for a peer that fewer faults share with the local gateway.
+[[nodiscard]] inline std::pair<bool, bool> compute_peer_distance(const Fleet& fleet, const FleetMember& peer) {
+  return {has_other_host_address(fleet, peer), peer.zone != fleet.get_local_member().zone};
+}
+
 /// Returns the peers in random order, but first those on another host in another zone, then those on another host.
 [[nodiscard]] inline std::vector<FleetMember> list_peers_by_distance(const Fleet& fleet) {
   std::vector<FleetMember> peers = fleet.sample_peers();
-  std::ranges::stable_partition(peers,
-                                [&](const FleetMember& peer) { return peer.zone != fleet.get_local_member().zone; });
-  std::ranges::stable_partition(peers, [&](const FleetMember& peer) { return has_other_host_address(fleet, peer); });
+  std::ranges::stable_sort(peers, std::greater{},
+                           [&](const FleetMember& peer) { return compute_peer_distance(fleet, peer); });
   return peers;
 }
 

@@ -19,6 +19,7 @@ void MemoryArchive::write_dependent_batch(GatewayId uploader_id, const std::vect
     const Watermarks& stored = watermarks_[uploader_id];
     if ((stored.contains(id) ? stored.at(id).size : 0) < size) throw ArchiveError(kLostWatermarkMessage);
   }
+  max_batch_size_ = std::max(max_batch_size_, entries.size());
   for (const LedgerEntry& entry : entries) {
     contents_[entry.get_key()].add_entry(entry);
     uploaded_keys_[uploader_id].insert(entry.get_key());

@@ -13,6 +13,7 @@ class MemoryArchive : public Archive {
   [[nodiscard]] ArchiveConnector get_connector();
   void set_available(bool is_available) { is_available_ = is_available; }
   [[nodiscard]] const LedgerContents& get_contents() const { return contents_; }
+  [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
   [[nodiscard]] std::vector<LogLoss>& get_losses() { return losses_; }
 
   [[nodiscard]] Watermarks read_watermarks(GatewayId uploader_id) override;
@@ -27,6 +28,7 @@ class MemoryArchive : public Archive {
   std::map<GatewayId, Watermarks> watermarks_;
   std::map<GatewayId, std::set<ConnectionKey>> uploaded_keys_;
   std::vector<LogLoss> losses_;
+  std::size_t max_batch_size_ = 0;
   bool is_available_ = true;
 };
 
