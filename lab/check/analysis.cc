@@ -92,9 +92,11 @@ void decide_verdicts(const CheckContext& context, RunAnalysis& analysis) {
   std::vector<std::string>& failures = analysis.failures;
   for (const std::string& reason : context.rig.get_invalidity_reasons()) failures.push_back("invalid run: " + reason);
   if (const std::int64_t count = count_unobserved_cases(analysis.clauses); count > 0) {
-    failures.push_back(fmt::format(
-        "invalid run: {} failed cases may be due to tunnelled datagrams, which only the relay counts and times exactly",
-        count));
+    failures.push_back(
+        fmt::format("invalid run: {} failed cases may be due to tunnelled datagrams, or to those that a full network "
+                    "device refused, "
+                    "which only the relay counts and times exactly",
+                    count));
   }
   if (!context.run.status.is_finished) {
     failures.emplace_back("invalid run: it did not finish, so its records are incomplete");

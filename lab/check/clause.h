@@ -56,7 +56,8 @@ struct alignas(64) ClauseResult {
     if (examples.size() < kMaxExampleCount) examples.push_back(describe_failure());
   }
 
-  /// The same for a case that depends on tunnelled datagrams if `is_unobserved` returns true. See TunnelUseRow.
+  /// The same for a case that depends on tunnelled or refused datagrams if `is_unobserved` returns true. See
+  /// TunnelUseRow.
   void judge_wire_case(bool is_satisfied, const auto& is_unobserved, const auto& is_explained_by_rig,
                        const auto& describe_failure) {
     const bool is_excused = !is_satisfied && is_unobserved();

@@ -35,6 +35,7 @@ struct RecordedTotals {
   Traffic socket_overflow;
   Traffic in_flight;
   Traffic discarded;
+  Traffic refused;  // The part of `discarded` that the kernel did not accept.
   bool is_complete = true;
   bool has_invalid_row = false;
 
@@ -48,6 +49,7 @@ struct RecordedTotals {
     if (is_lost && row.get_cause() == "client_socket_overflow") socket_overflow += row.traffic;
     if (state == "in_flight") in_flight += row.traffic;
     if (state == "discarded") discarded += row.traffic;
+    if (state == "discarded" && row.get_cause() == "send_buffer_full") refused += row.traffic;
     is_complete = is_complete && row.is_complete;
     const bool lacks_cause = (state == "dropped" || state == "discarded") && row.get_cause().empty();
     has_invalid_row = has_invalid_row || lacks_cause || !is_within({}, row.traffic);
@@ -177,10 +179,20 @@ class LedgerChecker {
 
   /// A failure is inconclusive if the relay's own socket overflowed, because its counts then lack datagrams.
   void judge_against_relay(Clause clause, const SessionRecords& session, GatewayId gateway, bool is_satisfied,
-                           bool is_explained_by_tunnel, const auto& describe_failure) {
+                           bool is_unobserved, const auto& describe_failure) {
     results_[clause].judge_wire_case(
-        is_satisfied, [&] { return is_explained_by_tunnel; },
-        [&] { return context_.rig.has_lost_count(session, gateway); }, describe_failure);
+        is_satisfied, [&] { return is_unobserved; }, [&] { return context_.rig.has_lost_count(session, gateway); },
+        describe_failure);
+  }
+
+  /// A device with no queue discipline refuses a datagram after the packet socket has counted it.
+  [[nodiscard]] bool may_count_refused_datagrams(GatewayId gateway, const FlowAccount& account) const {
+    const auto has_drops = [&](const HostTimeRow& row) {
+      return row.host_index == run_.gateways[gateway].host_index && row.dropped_packets > 0;
+    };
+    const Traffic sent = account.ledger.sent;
+    return account.wire != sent && is_within(sent, account.wire) &&
+           is_within(account.wire, sent + account.ledger.refused) && std::ranges::any_of(run_.host_times, has_drops);
   }
 
   void check_sent(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
@@ -191,9 +203,10 @@ class LedgerChecker {
       const Traffic missing_limit = account.before_host_loss + (state.has_crash ? doubt : Traffic{});
       return is_within(sent, account.wire + doubt) && is_within(account.wire, sent + missing_limit);
     };
+    const bool is_unobserved = account.unread_in_tunnel != Traffic{} || may_count_refused_datagrams(gateway, account);
     if (!is_within_doubt({})) {
       ++doubts_[gateway].session_count;
-      if (account.unread_in_tunnel != Traffic{}) ++doubts_[gateway].tunnelled_count;
+      if (is_unobserved) ++doubts_[gateway].unobserved_count;
     }
     const bool is_bounded = is_within_doubt(
         {kMaxSendMessage.datagram_count * state.kill_count, kMaxSendMessage.wire_bytes * state.kill_count});
@@ -202,12 +215,11 @@ class LedgerChecker {
       ++results_[Clause::ledger_sent].exempt_count;
       return;
     }
-    judge_against_relay(
-        Clause::ledger_sent, session, gateway, is_bounded && is_declared, account.unread_in_tunnel != Traffic{}, [&] {
-          return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
-                             format_traffic(sent), format_traffic(account.wire),
-                             is_bounded ? ", and no record says that it may lack its tail" : "");
-        });
+    judge_against_relay(Clause::ledger_sent, session, gateway, is_bounded && is_declared, is_unobserved, [&] {
+      return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
+                         format_traffic(sent), format_traffic(account.wire),
+                         is_bounded ? ", and no record says that it may lack its tail" : "");
+    });
   }
 
   void check_delivery(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
@@ -270,7 +282,7 @@ void check_crash_doubts(const CheckContext& context, std::span<const CrashDoubt>
     const CrashDoubt& doubt = doubts[gateway];
     const std::int64_t limit = kill_count * doubt.thread_count.value_or(1) * std::int64_t{kMaxBatchBurstCount};
     results[Clause::ledger_sent].judge_wire_case(
-        doubt.session_count <= limit, [&] { return doubt.session_count - doubt.tunnelled_count <= limit; },
+        doubt.session_count <= limit, [&] { return doubt.session_count - doubt.unobserved_count <= limit; },
         [&] { return context.rig.has_lost_count(gateway); },
         [&] {
           return fmt::format(

@@ -7,7 +7,7 @@ namespace vuora {
 /// The sessions whose ledger on one gateway differs from the wire by what a kill leaves in doubt.
 struct CrashDoubt {
   std::int64_t session_count = 0;
-  std::int64_t tunnelled_count = 0;  // Those of them whose wire may lack tunnelled datagrams.
+  std::int64_t unobserved_count = 0;  // Those of them with tunnelled or refused datagrams, which the rig miscounts.
   std::optional<int> thread_count;
 };
 

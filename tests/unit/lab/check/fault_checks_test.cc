@@ -102,6 +102,21 @@ TEST(LedgerDoubtTest, BoundsDoubtAfterCrashAndRequiresItToBeDeclared) {
   EXPECT_EQ(judge_missing_tail("action = 'drain_gateway'", 1), "ledger_sent");
 }
 
+TEST(LedgerDoubtTest, DatagramsThatAFullDeviceMayHaveRefusedMakeTheRunInvalid) {
+  const auto judge_excess = [](std::int64_t refused_count, std::int64_t device_drop_count) {
+    SyntheticRun run(SyntheticRun::format_group("a", 1));
+    run.add_stream({});
+    run.add_row(WireRow{0, 0, 2002ms, 2, 200});
+    run.add_ledger_row("discarded", "send_buffer_full", {refused_count, {100 * refused_count}});
+    run.add_row(HostTimeRow{.start_time = 2s, .end_time = 3s, .idle_s = 1, .dropped_packets = device_drop_count});
+    const ClauseResult result = run.analyze_rows().clauses[Clause::ledger_sent];
+    return std::pair(result.violation_count > 0, result.unobserved_count > 0);
+  };
+  EXPECT_EQ(judge_excess(2, 1), std::pair(false, true));
+  EXPECT_EQ(judge_excess(1, 1), std::pair(true, false));
+  EXPECT_EQ(judge_excess(2, 0), std::pair(true, false));
+}
+
 TEST(LedgerDoubtTest, BoundsDoubtToTheLast100MillisecondsAfterHostLoss) {
   EXPECT_EQ(judge_missing_tail(kKillAndWipe, 25), "");
   EXPECT_EQ(judge_missing_tail(kKillAndWipe, 26), "ledger_sent");
