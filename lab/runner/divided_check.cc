@@ -20,6 +20,8 @@ namespace {
 /// One host receives this much in 5 s at 1 Gbps, and checks it in as long.
 constexpr std::uint64_t kMaxGatheredSize = 600'000'000;
 
+constexpr std::size_t kParallelDialCount = 8;
+
 /// Rows of one part. One with no rows ends a host's records.
 struct RowBatch {
   std::string table_name;
@@ -41,12 +43,16 @@ class ShardMesh {
       accepted = std::async(std::launch::async, [&] { return accept_hosts(address, key, 0, live_hosts.size()); });
     const std::vector<std::uint16_t> shard_ports = hosts.exchange_values(address.port);
     std::vector<TlsConnection> connections(shard_count);
-    for (std::size_t count = 0; count < shard_count; ++count) {
-      const std::size_t index = (rank_ + count) % shard_count;  // So that the hosts do not all dial the same one.
-      const std::size_t host = live_hosts[index];
-      connections[index] =
-          connect_host(resolve_address(fmt::format("{}:{}", options.hosts[host], shard_ports[host])), key, rank_);
-    }
+    std::atomic<std::size_t> dial_count = 0;
+    const std::function<void()> dial_shards = [&] {
+      for (std::size_t count = dial_count++; count < shard_count; count = dial_count++) {
+        const std::size_t index = (rank_ + count) % shard_count;  // So that the hosts do not all dial the same one.
+        const std::size_t host = live_hosts[index];
+        connections[index] =
+            connect_host(resolve_address(fmt::format("{}:{}", options.hosts[host], shard_ports[host])), key, rank_);
+      }
+    };
+    run_in_parallel(std::vector(kParallelDialCount, dial_shards));
     for (TlsConnection& connection : connections)
       outputs_.emplace_back(std::move(connection), live_hosts[outputs_.size()]);
     if (!accepted.valid()) return;
@@ -128,6 +134,7 @@ void run_divided_check(HostGroup& hosts, const RunOptions& options, const Scenar
     std::filesystem::remove_all(shard_directory, ignored_error);
   };
   ShardMesh mesh(hosts, options, live_hosts, shard_count, key, ports);
+  fmt::print(stderr, "Sending the records to the hosts that check them\n");
   mesh.transfer_tables(plan, run_directory, shard_directory);
   if (mesh.get_rank() < shard_count) {
     fmt::print(stderr, "Checking this host's gateways and their sessions\n");

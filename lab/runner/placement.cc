@@ -115,7 +115,7 @@ class SpareHosts {
   SpareHosts(const Scenario& scenario, std::uint32_t host_count)
       : scenario_(scenario),
         gateway_count_(scenario.cluster.gateway_count),
-        host_count_(count_session_hosts(host_count - std::min(host_count, gateway_count_))),
+        host_count_(host_count - std::min(host_count, gateway_count_)),
         link_counts_(std::max(std::min(host_count_, gateway_count_) / kPodHostCount, 1U)) {}
 
   std::uint32_t assign_host(const SessionPlan& session) {
@@ -132,11 +132,6 @@ class SpareHosts {
   }
 
  private:
-  /// The last host runs etcd and PostgreSQL, which need it for themselves in a large fleet.
-  static std::uint32_t count_session_hosts(std::uint32_t spare_count) {
-    return spare_count > kPodHostCount ? spare_count - 1 : spare_count;
-  }
-
   const Scenario& scenario_;
   std::uint32_t gateway_count_;
   std::uint32_t host_count_;
@@ -285,12 +280,14 @@ HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_cou
   std::vector<PayloadRate> group_rates(scenario.groups.size());
   std::ranges::transform(scenario.groups, group_rates.begin(), compute_initial_rate);
   std::vector sessions_by_host(host_count, std::vector<std::vector<SessionId>>(scenario.groups.size()));
-  SpareHosts spare_hosts(scenario, host_count);
+  const std::uint32_t session_host_count = count_session_hosts(host_count);
+  SpareHosts spare_hosts(scenario, session_host_count);
   std::vector<std::uint32_t> link_hosts;  // A shared access link is modelled on the host of its first session.
   for (const SessionPlan& session : scenario.sessions) {
     if (session.link_index == link_hosts.size()) {
       const bool is_heavy = group_rates[session.group_index] > kMaxLightSessionRate;
-      const std::optional<std::uint32_t> host_index = find_gateway_host(scenario, session, host_count, is_heavy);
+      const std::optional<std::uint32_t> host_index =
+          find_gateway_host(scenario, session, session_host_count, is_heavy);
       link_hosts.push_back(host_index ? *host_index : spare_hosts.assign_host(session));
     }
     placement.session_hosts.push_back(link_hosts.at(session.link_index));

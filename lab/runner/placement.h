@@ -17,8 +17,14 @@ struct HostPlacement {
   Duration wake_interval{};              // See RelayConfig.
 };
 
+/// The last host runs etcd and PostgreSQL, which need it for themselves in a large fleet.
+[[nodiscard]] inline std::uint32_t count_session_hosts(std::uint32_t host_count) {
+  constexpr std::uint32_t kMaxSharedHostCount = 12;
+  return host_count > kMaxSharedHostCount ? host_count - 1 : host_count;
+}
+
 [[nodiscard]] inline std::uint32_t get_gateway_host(GatewayId gateway, std::uint32_t host_count) {
-  return gateway % host_count;
+  return gateway % count_session_hosts(host_count);
 }
 
 /// Returns what a session of the group offers during its busiest activity.

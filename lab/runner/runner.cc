@@ -268,6 +268,7 @@ class Run {
       wait_for_nodes(role, [this](NodeId id) { return fs::exists(get_node_path(directory_, id, kDoneFileExtension)); });
     }
     hosts_.wait_for_hosts();
+    if (get_host_count() > 1) fmt::print(stderr, "Stopping the gateways\n");
     stop_nodes(ProcessRole::gateway);
     hosts_.wait_for_hosts();
     for (const ProcessRole role : {ProcessRole::relay, ProcessRole::desktop, ProcessRole::client}) stop_nodes(role);
@@ -310,6 +311,7 @@ class Run {
     const CheckMode mode = choose_check_mode(hosts_, options_, scenario_, directory_);
     if (mode == CheckMode::divided)
       run_divided_check(hosts_, options_, scenario_, directory_, key_, ports_, plan_.run.is_tapped);
+    if (get_host_count() > 1) fmt::print(stderr, "Gathering the tables and logs on host 0\n");
     gather_run_files(hosts_, directory_, mode);
     if (!hosts_.is_first_host()) return;
     if (get_host_count() > 1) report_clock_error(directory_, start_offsets, end_offsets);

@@ -116,6 +116,16 @@ events = [{at_s = 1, action = "pause_clients", group = "pinned", duration_s = 1}
   EXPECT_EQ(processes.back().session_ids.size(), 10);
 }
 
+TEST(HostPlacementTest, LeavesLastOfManyHostsToTheServices) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 10
+cluster.gateway_count = 48
+groups = [{name = "heavy", session_count = 500, trace = "traces/video.csv"}])");
+  const HostPlacement placement = compute_placement(scenario, 25, 8, NetworkMode::direct);
+  EXPECT_EQ(std::ranges::max(placement.gateway_hosts), 23);
+  EXPECT_EQ(std::ranges::max(placement.session_hosts), 23);
+}
+
 TEST(HostPlacementTest, LeavesOnlyHeavySessionsBesideKilledGateway) {
   const Scenario scenario = parse_scenario(R"(
 duration_s = 10
