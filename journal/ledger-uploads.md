@@ -17,3 +17,18 @@ A kept connection can be stale after a restart, a failover or a wipe. Every call
 creates missing tables. SQLite still opens its file for each call, because an open handle would write to a file that has been replaced.
 
 With three gateways and 51 sessions that each opened and closed within 10 s, the database counted no new connection.
+
+## Uploads that waited for each other
+
+In a fleet of 120, 80 gateways logged that an idle archive had not answered in 30 s. With 12 gateways and 3,000 sessions on VMs 5 ms apart,
+8 of 11 could not upload within the 3 s of their stop. `pg_stat_activity` showed one transaction running and 9 to 11 waiting for it, on `transactionid`.
+
+A closed record is uploaded by its gateway and by two peers, which changed every 5 s. So any two batches of 4,096 entries shared a row, and each held
+its locks for about 150 round trips. The whole fleet uploaded one batch at a time.
+
+| Change | Gateways that ran out of time at their stop, one run each |
+| --- | --- |
+| A gateway keeps its peers, and a batch has at most 64 of their records | 10 of 11: a gateway's own closed records still made long transactions |
+| A batch has at most 128 recent entries other than the gateway's own live ones | See [the full-size runs](full-size-runs.md) |
+
+Segments older than two hours keep their large batches, so that a wiped archive refills as fast as before.

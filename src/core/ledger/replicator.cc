@@ -18,9 +18,9 @@ constexpr Duration kMaxMinuteDelay = 20s;
 /// These bound the duration of a connection and of a transaction.
 constexpr std::size_t kMaxSegmentsPerRound = 8;
 constexpr std::size_t kMaxEntriesPerBatch = 4'096;
-/// Other gateways upload their own records too, and a transaction locks its rows until it ends. Long ones that share
-/// rows make the whole fleet's uploads wait for each other; see journal/ledger-uploads.md.
-constexpr std::size_t kMaxPeerEntriesPerBatch = 64;
+/// Several gateways upload a closed record, and a transaction locks its rows until it ends. Long ones that share rows
+/// make the whole fleet's uploads wait for each other; see journal/ledger-uploads.md.
+constexpr std::size_t kMaxSharedEntriesPerBatch = 128;
 
 /// Linux fails a read by whole pages.
 constexpr std::size_t kReadBlockSize = 4'096;
@@ -137,18 +137,20 @@ void Replicator::upload_segment(Round& round, const SegmentFile& segment) {
   Watermark watermark = get_watermark(segment.id);
   std::vector<LedgerEntry> entries;
   const bool is_recent = segment.id + (2 * kMaxSegmentAge) > round.time.wall;
-  std::size_t peer_entry_count = 0;
+  std::size_t shared_entry_count = 0;
   const auto commit_entries = [&](std::size_t end_offset) {
     watermark.size = end_offset;
     commit_batch(round, entries, {{segment.id, watermark}});
     entries.clear();
-    peer_entry_count = 0;
+    shared_entry_count = 0;
   };
   const auto add_entry = [&](LedgerEntry& entry, std::size_t end_offset) {
     watermark.minutes.extend_to(entry.get_minute());
-    if (is_recent && entry.get_identity().gateway_id != config_.gateway_id) ++peer_entry_count;
+    const bool is_own_live_record = entry.gateway && entry.gateway->origin == RecordOrigin::live &&
+                                    entry.get_identity().gateway_id == config_.gateway_id;
+    if (is_recent && !is_own_live_record) ++shared_entry_count;
     entries.push_back(std::move(entry));
-    if (entries.size() == kMaxEntriesPerBatch || peer_entry_count == kMaxPeerEntriesPerBatch)
+    if (entries.size() == kMaxEntriesPerBatch || shared_entry_count == kMaxSharedEntriesPerBatch)
       commit_entries(end_offset);
   };
   // An entry that the disk lost before its first upload has no other copy than the cache's.

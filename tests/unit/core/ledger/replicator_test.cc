@@ -32,14 +32,15 @@ TEST_F(ReplicatorTest, UploadsTheBacklogAfterAnOutage) {
   EXPECT_EQ(get_health().archive_backlog_age, 0s);
 }
 
-TEST_F(ReplicatorTest, UploadsRecentRecordsOfPeersInSmallBatches) {
+TEST_F(ReplicatorTest, UploadsRecentClosedRecordsInSmallBatches) {
   std::vector<LedgerEntry> entries;
   for (ConnectionId id = 1; id <= 200; ++id)
-    entries.push_back(make_entry(make_closed_record(1, {.connection_id = id, .gateway_id = 2}), RecordOrigin::final));
+    entries.push_back(make_entry(make_closed_record(1, {.connection_id = id, .gateway_id = id % 2 == 0 ? 1U : 2U}),
+                                 RecordOrigin::final));
   ASSERT_TRUE(ledger_->store_peer_entries(entries, now_.monotonic));
   advance_time(90s);
   expect_both_copies(200);
-  EXPECT_EQ(archive_.get_max_batch_size(), 64);
+  EXPECT_EQ(archive_.get_max_batch_size(), 128);
 }
 
 TEST_F(ReplicatorTest, OrderlyStopUploadsEverySegment) {
