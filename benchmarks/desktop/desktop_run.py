@@ -51,7 +51,7 @@ def create_video(directory: Path) -> None:
     """The noise makes both systems need more than 10 Mbps. The corner's gray level numbers the frames."""
     graph = (
         "testsrc2=s=640x360:r=30:d=4,noise=alls=20:allf=t[picture];"
-        "color=s=32x32:r=30:d=4,geq=lum=32+mod(N*24\\,192):cb=128:cr=128[corner];[picture][corner]overlay,format=yuv420p"
+        "color=s=32x32:r=30:d=4,format=yuv420p,geq=lum=32+mod(N*24\\,192):cb=128:cr=128[corner];[picture][corner]overlay,format=yuv420p"
     )
     run_program("ffmpeg", "-v", "error", "-filter_complex", graph, directory / "video.y4m")
 

@@ -98,8 +98,12 @@ class XCapture final : public ScreenCapture {
     if (!std::exchange(has_new_cursor_, false)) return std::nullopt;
     const std::unique_ptr<XFixesCursorImage, int (*)(void*)> image(XFixesGetCursorImage(display_.get()), XFree);
     if (!image || std::max(image->width, image->height) > CursorImage::kMaxSide) return std::nullopt;
-    CursorImage shape{image->width, image->height, image->xhot, image->yhot};
-    for (const auto pixel : std::span(image->pixels, std::size_t{image->width} * image->height)) {
+    const std::span pixels(image->pixels, std::size_t{image->width} * image->height);
+    if (std::ranges::all_of(pixels, [](auto pixel) { return (pixel & 0xff000000) == 0; })) return CursorImage{};
+    // X permits a hotspot outside the image, and SDL does not.
+    CursorImage shape{image->width, image->height, std::min<std::uint16_t>(image->xhot, image->width - 1),
+                      std::min<std::uint16_t>(image->yhot, image->height - 1)};
+    for (const auto pixel : pixels) {
       const auto alpha = (pixel >> 24) & 0xff;  // X has multiplied the colors by it.
       for (const int shift : {16, 8, 0}) {
         shape.pixels.push_back(alpha > 0 ? std::min(((pixel >> shift) & 0xff) * 255 / alpha, 255UL) : 0);

@@ -137,6 +137,20 @@ class VirtualDisplay:
             get_image.restype = ctypes.POINTER(ctypes.c_uint16)
             return get_image(connection)[2:6]
 
+    def is_cursor_visible(self):
+        class CursorImage(ctypes.Structure):
+            _fields_ = (
+                ("geometry", ctypes.c_uint16 * 6),
+                ("serial", ctypes.c_ulong),
+                ("pixels", ctypes.POINTER(ctypes.c_ulong)),
+            )
+
+        with self.open_connection() as (_, connection):
+            get_image = ctypes.CDLL("libXfixes.so.3").XFixesGetCursorImage
+            get_image.restype = ctypes.POINTER(CursorImage)
+            image = get_image(connection).contents
+            return any(image.pixels[: image.geometry[2] * image.geometry[3]])
+
     def capture_pixels(self, screenshot_path):
         """Saves a screenshot, and returns the luminance of its pixels."""
         source = ["-f", "x11grab", "-draw_mouse", "0", "-i", self.name]

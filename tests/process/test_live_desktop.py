@@ -204,6 +204,16 @@ def test_viewer_has_the_cursor_shape_of_the_desktop(session):
         wait_until(lambda: pair.client.read_cursor_geometry() == pair.desktop.read_cursor_geometry())
 
 
+def test_viewer_hides_the_cursor_that_a_terminal_hides_during_typing(session, tmp_path):
+    pair = LiveDesktop(session)
+    start_terminal(pair, typed_path := tmp_path / "typed.txt")
+    pair.client.run_xdotool("mousemove", "100", "100")
+    wait_until(lambda: pair.desktop.run_xdotool("getmouselocation").startswith("x:100 y:100 "))
+    assert pair.client.is_cursor_visible()
+    read_typed_line(pair, typed_path)
+    wait_until(lambda: not pair.client.is_cursor_visible())
+
+
 def test_unchanged_display_sends_no_frames(session):
     pair = LiveDesktop(session)
     time.sleep(4)
