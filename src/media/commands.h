@@ -18,11 +18,13 @@ struct DisplayOptions {
   int frame_rate = 60;
   bool has_full_chroma = false;
   bool is_resizable = false;
+  bool admits_observers = false;
   std::optional<std::string> camera_path;
 };
 
 struct ViewOptions {
   bool shows_late_frames = false;
+  bool takes_input = false;
   std::optional<std::size_t> monitor_count;
   std::optional<std::string> camera_path;
 };
@@ -31,7 +33,7 @@ struct ViewOptions {
 void send_display(const SessionOptions& session_options, const DisplayOptions& options);
 /// Shows each monitor's H.264 stream in a window, and sends the windows' keys and pointer.
 void view_display(const SessionOptions& session_options, const ViewOptions& options);
-/// Writes the monitors and the sound to Matroska files, until the session closes.
+/// As an observer, writes the monitors and the sound to Matroska files, until the session closes.
 void record_session(const SessionOptions& options, const std::string& output_path);
 
 }  // namespace vuora

@@ -21,18 +21,18 @@ void handle_stop_signal(int signal) {
   std::signal(signal, SIG_DFL);
 }
 
-std::string read_token(const std::string& path) {
-  std::ifstream file(path);
-  if (!file) throw InputError(fmt::format("cannot read token file {}: {}", path, std::strerror(errno)));
-  std::string token;
-  file >> token;
-  return token;
-}
-
 std::uint64_t sum_counts(const std::map<std::string_view, std::uint64_t>& counts) {
   std::uint64_t sum = 0;
   for (const auto& [name, count] : counts) sum += count;
   return sum;
+}
+
+void open_player(std::optional<AudioPlayer>& player) {
+  try {
+    player.emplace();
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "vuora-media: no sound will play: {}\n", error.what());
+  }
 }
 
 std::string_view get_state_name(vuora_state state) {
@@ -50,6 +50,14 @@ std::string_view get_state_name(vuora_state state) {
 }
 
 }  // namespace
+
+std::string read_token(const std::string& path) {
+  std::ifstream file(path);
+  if (!file) throw InputError(fmt::format("cannot read token file {}: {}", path, std::strerror(errno)));
+  std::string token;
+  file >> token;
+  return token;
+}
 
 MediaSession::MediaSession(SessionOptions options)
     : options_(std::move(options)),
@@ -88,15 +96,11 @@ void MediaSession::complete_options(vuora_session_options& options) {
   options.struct_size = sizeof(vuora_session_options);
   options.secret = secret_.empty() ? nullptr : secret_.data();
   options.secret_size = secret_.size();
-  if (options_.plays_audio) {
-    try {
-      player_.emplace();
-      options.handle_audio_frame = [](void* self, const vuora_audio_frame* frame) {
-        get_session<MediaSession>(self).player_.value().play_frame(*frame);
-      };
-    } catch (const std::runtime_error& error) {
-      fmt::print(stderr, "vuora-media: no sound will play: {}\n", error.what());
-    }
+  if (options_.plays_audio) open_player(player_);
+  if (player_) {
+    options.handle_audio_frame = [](void* self, const vuora_audio_frame* frame) {
+      get_session<MediaSession>(self).player_.value().play_frame(*frame);
+    };
   }
   if (options_.records_audio) {
     recorder_.emplace([this](ByteView packet, Timestamp capture_time) {
@@ -104,6 +108,11 @@ void MediaSession::complete_options(vuora_session_options& options) {
         vuora_send_audio_frame(handle_, packet.data(), packet.size(), capture_time.time_since_epoch().count());
     });
   }
+}
+
+void MediaSession::play_second_voice(const vuora_audio_frame& frame) {
+  if (player_ && !std::exchange(has_heard_second_voice_, true)) open_player(second_player_);
+  if (second_player_) second_player_->play_frame(frame);
 }
 
 void MediaSession::share_clipboard(std::unique_ptr<Clipboard> clipboard) {
@@ -139,6 +148,7 @@ void MediaSession::close_session() {
   vuora_destroy_session(handle_);
   handle_ = nullptr;
   player_.reset();
+  second_player_.reset();
   std::string reasons;
   for (const auto& [reason, count] : lost_frame_counts_) {
     reasons += fmt::format("{} {} {}", reasons.empty() ? ':' : ',', count, reason);
@@ -153,7 +163,8 @@ void MediaSession::count_frame(std::size_t size) {
 }
 
 void MediaSession::check_status(vuora_status status) {
-  if (status == VUORA_ERROR_INVALID_ARGUMENT) throw InputError(vuora_get_last_error());
+  if (status == VUORA_ERROR_INVALID_ARGUMENT || status == VUORA_ERROR_NOT_PERMITTED)
+    throw InputError(vuora_get_last_error());
   if (status != VUORA_OK && status != VUORA_ERROR_CLOSED) throw std::runtime_error(vuora_get_last_error());
 }
 

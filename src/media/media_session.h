@@ -25,6 +25,9 @@ struct SessionOptions {
   bool plays_audio = false;
 };
 
+/// Throws InputError if the file cannot be read.
+[[nodiscard]] std::string read_token(const std::string& path);
+
 /// Owns a libvuora session: it logs the session's events, and renews its token from the token file.
 /// The role's callbacks receive this object as `user_data`.
 class MediaSession {
@@ -62,6 +65,8 @@ class MediaSession {
   virtual void handle_state_change() {}
   /// Waits for the last callback. A derived class calls it in its destructor. A second call does nothing.
   virtual void close_session();
+  /// Plays a voice beside the other end's sound, if that plays. Only for callbacks.
+  void play_second_voice(const vuora_audio_frame& frame);
   [[nodiscard]] bool has_been_active() const { return has_been_active_; }
   void request_stop() { has_stop_request_ = true; }
   /// Counts frames whatever their outcome.
@@ -95,6 +100,8 @@ class MediaSession {
   std::atomic<bool> has_stop_request_ = false;
   std::optional<AudioRecorder> recorder_;
   std::optional<AudioPlayer> player_;
+  std::optional<AudioPlayer> second_player_;  // It opens at its first packet.
+  bool has_heard_second_voice_ = false;
   EventCounter channel_event_;
   std::optional<ClipboardLink> clipboard_;
   mutable std::mutex problem_mutex_;

@@ -42,7 +42,17 @@ ReceivingSession::ReceivingSession(const SessionOptions& options, ClientSettings
       get_session<ReceivingSession>(self).queue_audio(AudioSource::desktop, *frame);
     };
   }
+  callbacks.handle_user_audio = [](void* self, const vuora_audio_frame* frame) {
+    auto& session = get_session<ReceivingSession>(self);
+    if (session.settings_.queues_audio) session.queue_audio(AudioSource::user, *frame);
+    session.play_second_voice(*frame);
+  };
+  callbacks.handle_input_ownership = [](void* self, bool has_input) {
+    auto& session = get_session<ReceivingSession>(self);
+    session.apply_change([&](auto& /*lock*/) { session.has_input_ = has_input; });
+  };
   open_session(config, callbacks);
+  vuora_get_permissions(get_handle(), &permissions_);
   if (camera_) camera_->start_sending(get_handle());
 }
 
@@ -63,7 +73,7 @@ void ReceivingSession::close_desktop() {
   const auto is_open = [&] {
     return vuora_get_statistics(get_handle(), &statistics) == VUORA_OK && statistics.state != VUORA_STATE_CLOSED;
   };
-  if (!is_open() || !has_been_active()) return;
+  if (!is_open() || !has_been_active() || !has_permission(VUORA_PERMISSION_USER) || !has_input()) return;
   send_input(CloseRequest{});
   const Timestamp deadline = get_session_time() + kCloseRequestTimeout;
   while (is_open() && get_session_time() < deadline) std::this_thread::sleep_for(kPollInterval);
@@ -92,7 +102,13 @@ std::vector<AudioPacket> ReceivingSession::take_audio_packets() {
   return std::exchange(audio_packets_, {});
 }
 
+bool ReceivingSession::has_input() const {
+  const std::scoped_lock lock(mutex_);
+  return has_input_.value_or(has_permission(VUORA_PERMISSION_USER));
+}
+
 void ReceivingSession::send_input(const ViewerMessage& message) {
+  if (!has_input() || !(has_permission(VUORA_PERMISSION_USER) || std::holds_alternative<InputEvent>(message))) return;
   ByteVector bytes;
   encode_value(message, bytes);
   const vuora_status status = vuora_send_input(get_handle(), bytes.data(), bytes.size(), nullptr);

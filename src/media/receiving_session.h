@@ -44,6 +44,11 @@ class ReceivingSession final : public MediaSession {
     const std::scoped_lock lock(mutex_);
     shows_late_frames_ = true;
   }
+  [[nodiscard]] bool has_permission(std::uint32_t permission) const { return (permissions_ & permission) != 0; }
+  [[nodiscard]] bool has_input() const;
+  /// Only for an observer. Throws InputError without the permission.
+  void request_input() { check_status(vuora_request_input(get_handle(), true)); }
+  /// Discards what this end may not send.
   void send_input(const ViewerMessage& message);
 
  private:
@@ -67,12 +72,14 @@ class ReceivingSession final : public MediaSession {
 
   ClientSettings settings_;
   std::optional<CameraSource> camera_;
-  std::mutex mutex_;
+  std::uint32_t permissions_ = 0;
+  mutable std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<DecodableFrame> frames_;
   std::vector<AudioPacket> audio_packets_;
   std::optional<CursorImage> cursor_shape_;
   std::optional<CursorPosition> cursor_position_;
+  std::optional<bool> has_input_;  // Unset until the first handover.
   std::size_t queued_size_ = 0;
   bool is_closing_ = false;
   bool shows_late_frames_ = false;

@@ -1,3 +1,5 @@
+#include "core/base/error.h"
+#include "core/protocol/token.h"
 #include "media/commands.h"
 #include "media/receiving_session.h"
 #include "media/recording.h"
@@ -6,6 +8,9 @@ namespace vuora {
 
 void record_session(const SessionOptions& options, const std::string& output_path) {
   constexpr Duration kWriteInterval = 100ms;
+  if (const auto token = parse_token(read_token(options.token_path)); token && !token->claims.observer) {
+    throw InputError("--token-file must hold an observer's token, because the user's would replace the user");
+  }
   Recording recording(output_path);
   ReceivingSession session(options, {.queues_audio = true});
   session.show_late_frames();  // They are as good as any other here, so they need no replacement.

@@ -24,6 +24,7 @@ class DisplaySender {
     update_layout();
     std::unique_ptr<Clipboard> clipboard = open_x_clipboard(options.display_name, /*reads_current_text=*/false);
     session_.emplace(session_options, DesktopSettings{.obeys_targets = true,
+                                                      .admits_observers = options.admits_observers,
                                                       .input_sink = input_sink_.get(),
                                                       .monitor_count = monitors_.size(),
                                                       .camera_path = options.camera_path});

@@ -1,5 +1,7 @@
 #include "media/sending_session.h"
 
+#include <fmt/format.h>
+
 #include "core/protocol/codec.h"
 
 namespace vuora {
@@ -24,6 +26,15 @@ SendingSession::SendingSession(const SessionOptions& options, const DesktopSetti
   callbacks.handle_monitor_grant = [](void* self, std::uint32_t monitor_id, const vuora_keyframe_grant* grant) {
     get_session<SendingSession>(self).handle_grant(monitor_id, grant->byte_budget);
   };
+  if (settings.admits_observers) {
+    callbacks.handle_observer = [](void* self, const vuora_observer* observer) {
+      get_session<SendingSession>(self).handle_observer(*observer);
+    };
+    callbacks.handle_observer_audio = [](void* self, std::uint64_t observer_id, const vuora_audio_frame* frame) {
+      auto& session = get_session<SendingSession>(self);
+      if (observer_id == session.input_observer_id_) session.play_second_voice(*frame);
+    };
+  }
   if (settings.camera_path) {
     camera_.emplace(*settings.camera_path);
     callbacks.handle_camera_frame = [](void* self, const vuora_frame_outcome* outcome) {
@@ -107,7 +118,15 @@ void SendingSession::handle_grant(std::uint32_t monitor_id, std::size_t byte_bud
   wake_event_.signal_event();
 }
 
+void SendingSession::handle_observer(const vuora_observer& observer) {
+  if (observer.id == input_observer_id_) input_observer_id_ = 0;
+  if (observer.has_input) input_observer_id_ = observer.id;
+  const char* const state = !observer.is_present ? "has left" : observer.has_input ? "has the input" : "is present";
+  fmt::print(stderr, "vuora-media: observer {} {:?} {}\n", observer.id, std::string_view(observer.name), state);
+}
+
 void SendingSession::handle_message(const ViewerMessage& message) {
+  if (input_observer_id_ != 0 && !std::holds_alternative<InputEvent>(message)) return;  // Only the user may.
   if (std::holds_alternative<CloseRequest>(message)) {
     request_stop();
   } else if (const auto* request = std::get_if<LayoutRequest>(&message)) {

@@ -13,6 +13,7 @@ namespace vuora {
 
 struct DesktopSettings {
   bool obeys_targets = false;
+  bool admits_observers = false;
   InputSink* input_sink = nullptr;
   std::size_t monitor_count = 1;
   std::optional<std::string> camera_path;
@@ -52,9 +53,11 @@ class SendingSession final : public MediaSession {
 
   void close_session() override;
   void handle_grant(std::uint32_t monitor_id, std::size_t byte_budget);
+  void handle_observer(const vuora_observer& observer);
   void handle_message(const ViewerMessage& message);
 
   InputSink* input_sink_;
+  std::uint64_t input_observer_id_ = 0;  // 0 while the user has the input. Only for callbacks.
   EventCounter wake_event_;
   std::optional<CameraOutput> camera_;
   std::atomic<std::int64_t> target_bit_rate_ = 0;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/base/error.h"
 #include "media/commands.h"
 #include "media/receiving_session.h"
 #include "media/video_decoder.h"
@@ -30,7 +31,15 @@ class DisplayViewer {
         session_(session_options,
                  {.handle_change = [this] { screen_.interrupt_wait(); }, .camera_path = options.camera_path}) {
     if (options.shows_late_frames) session_.show_late_frames();
-    if (const std::optional<std::string> display_name = screen_.find_x_display()) {
+    const bool is_user = session_.has_permission(VUORA_PERMISSION_USER);
+    if (!is_user && (options.camera_path || options.monitor_count)) {
+      throw InputError("--camera and --monitor-count need the user's token, not an observer's");
+    }
+    if (session_options.records_audio && !session_.has_permission(VUORA_PERMISSION_INPUT)) {
+      throw InputError("--microphone needs a token with the permission input");
+    }
+    if (options.takes_input && !is_user) session_.request_input();
+    if (const std::optional<std::string> display_name = screen_.find_x_display(); display_name && is_user) {
       session_.share_clipboard(open_x_clipboard(*display_name, /*reads_current_text=*/true));
     }
   }
@@ -46,14 +55,21 @@ class DisplayViewer {
       }
       if (std::optional<CursorImage> shape = session_.take_cursor_shape()) screen_.set_cursor_shape(std::move(*shape));
       if (const auto position = session_.take_cursor_position()) screen_.set_cursor_position(*position);
-      screen_.set_status(session_.describe_problem());
+      screen_.set_input_owned(session_.has_input());
+      screen_.set_status(describe_status());
     }
     session_.finish_session();
   }
 
  private:
+  [[nodiscard]] std::string describe_status() const {
+    if (std::string problem = session_.describe_problem(); !problem.empty() || session_.has_input()) return problem;
+    return session_.has_permission(VUORA_PERMISSION_USER) ? "an observer has the input" : "observing";
+  }
+
   void queue_frame(DecodableFrame frame) {
-    if (const auto layout = frame.is_keyframe ? MonitorLayout::decode_sei(frame.payload) : std::nullopt) {
+    if (auto layout = frame.is_keyframe ? MonitorLayout::decode_sei(frame.payload) : std::nullopt) {
+      layout->is_resizable &= session_.has_permission(VUORA_PERMISSION_USER);
       screen_.set_layout(*layout);
       monitors_.erase(monitors_.lower_bound(layout->monitors.size()), monitors_.end());
       if (const auto count = std::exchange(requested_monitor_count_, std::nullopt)) request_monitors(*layout, *count);

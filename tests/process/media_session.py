@@ -54,12 +54,17 @@ class MediaSession:
         run_vuora("token", "--key-file", key_file, "--session", 1, "--output-directory", self.directory)
 
     def start_end(self, role, *arguments, **options):
-        address = self.gateways[0].settings[f"{role}_bind"]
+        address = self.gateways[0].settings["desktop_bind" if role == "desktop" else "client_bind"]
         command = [MEDIA_BINARY, *arguments, "--gateway", address, "--token-file", self.directory / f"{role}.token"]
         if role == "desktop":
             self.sender_start_time = time.monotonic()
         with (self.directory / f"{role}.log").open("w") as log:
             return self.start_process(*command, stderr=log, **options)
+
+    def issue_observer_token(self, *arguments):
+        """start_end then accepts the role "observer"."""
+        (claims,) = self.gateways[0].run_command("token", "--session", 1, "--role", "observer", *arguments)
+        (self.directory / "observer.token").write_text(claims["token"])
 
     def assert_delivered_frames(self, output_path, source_path, expected_indexes):
         """A stall of the host makes frames expire. Those that arrive must be intact in any case."""

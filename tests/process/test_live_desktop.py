@@ -65,8 +65,8 @@ def test_typed_keys_reach_a_remote_terminal_before_and_after_a_gateway_kill(sess
 class LiveDesktop:
     """A sender and a viewer that has the focus, each on its own display with the keyboard `layout`."""
 
-    def __init__(self, session, layout="us", held_keycode=None):
-        self.session = session
+    def __init__(self, session, layout="us", held_keycode=None, sender_options=()):
+        self.session, self.sender_options = session, sender_options
         self.desktop, self.client = VirtualDisplay(session.start_process), VirtualDisplay(session.start_process)
         for display in (self.desktop, self.client):
             display.run_xdotool("key", "Shift_L")  # setxkbmap applies to the keyboard that was used last.
@@ -79,7 +79,9 @@ class LiveDesktop:
         self.client.run_xdotool("search", "--sync", "--name", "Vuora Desk", "windowfocus", "--sync")
 
     def start_sender(self):
-        return self.session.start_end("desktop", "send", "--display", self.desktop.name, "--fps", "10")
+        return self.session.start_end(
+            "desktop", "send", "--display", self.desktop.name, "--fps", "10", *self.sender_options
+        )
 
     def set_key(self, keycode, is_pressed):
         """Returns once the desktop holds the same key as the client."""
@@ -231,15 +233,25 @@ def find_tone_frequency(path):
     return 10 * sum(first < 0 <= second for first, second in itertools.pairwise(samples))
 
 
-def test_sound_and_microphone_reach_the_other_end(session, tmp_path):
-    ends = {"desktop": (["send", "--audio", "--display"], 400), "client": (["view", "--microphone"], 1000)}
-    for role, (arguments, frequency) in ends.items():
+def start_call(session, tmp_path, *sender_options):
+    """The desktop plays 400 Hz and the user's microphone 1,000 Hz. Returns the desktop's display and the sender."""
+    desktop, client = VirtualDisplay(session.start_process), VirtualDisplay(session.start_process)
+    processes = []
+    for role, display, frequency, arguments in [
+        ("desktop", desktop, 400, ["send", "--audio", "--display", desktop.name, *sender_options]),
+        ("client", client, 1000, ["view", "--microphone"]),
+    ]:
         tone = array.array("h", (int(8000 * math.sin(2 * math.pi * frequency * (i // 2) / 48_000)) for i in range(960)))
         (tmp_path / f"{role}.in").write_bytes(tone.tobytes() * 6000)
-        display = VirtualDisplay(session.start_process)
         files = {"SDL_DISKAUDIOFILEIN": tmp_path / f"{role}.in", "SDL_DISKAUDIOFILE": tmp_path / f"{role}.out"}
-        environment = display.environment | files | {"SDL_AUDIODRIVER": "disk"}
-        session.start_end(role, *arguments, *[display.name] * (role == "desktop"), env=environment)
+        processes.append(
+            session.start_end(role, *arguments, env=display.environment | files | {"SDL_AUDIODRIVER": "disk"})
+        )
+    return desktop, processes[0]
+
+
+def test_sound_and_microphone_reach_the_other_end(session, tmp_path):
+    start_call(session, tmp_path)
     for role, expected_frequency in [("client", 400), ("desktop", 1000)]:
         frequency = wait_until(lambda role=role: find_tone_frequency(tmp_path / f"{role}.out"))
         assert frequency == pytest.approx(expected_frequency, abs=20)
@@ -293,3 +305,62 @@ def test_each_reader_of_the_camera_fifo_decodes_the_viewers_camera(session, tmp_
     exit_codes = (sender.wait(15), viewer.wait(15))
     camera.kill()
     assert exit_codes == (0, 0)
+
+
+def test_observer_watches_and_types_only_after_taking_the_input(session, tmp_path):
+    pair = LiveDesktop(session, sender_options=["--allow-observers"])
+    start_terminal(pair, tmp_path / "typed.txt")
+    session.issue_observer_token("--name", "Ada", "--permissions", "watch,input")
+    display = VirtualDisplay(session.start_process)
+
+    def wait_for_title(display, expected_title):
+        command = ["search", "--sync", "--name", "Vuora Desk", "getwindowname"]
+        wait_until(lambda: display.run_xdotool(*command) == expected_title + "\n")
+
+    for options, expected_title in [([], "Vuora Desk: observing"), (["--take-input"], "Vuora Desk")]:
+        observer = session.start_end("observer", "view", *options, env=display.environment)
+        wait_until(lambda: display.capture_pixels(tmp_path / "observer.png")[100 * 640 + 100] > 200)
+        wait_for_title(display, expected_title)
+        display.run_xdotool("search", "--name", "Vuora Desk", "windowfocus", "--sync")
+        display.set_key(56, True)
+        if options:
+            wait_for_title(pair.client, "Vuora Desk: an observer has the input")
+            wait_until(lambda: pair.desktop.list_held_keys() == [56])
+        else:
+            pair.set_key(38, True)
+            pair.set_key(38, False)
+        display.set_key(56, False)
+        observer.terminate()
+        assert observer.wait(15) == 0
+    wait_for_title(pair.client, "Vuora Desk")
+    pair.set_key(38, True)
+    assert '"Ada" has the input' in (tmp_path / "desktop.log").read_text()
+
+
+def probe_recording(path):
+    """Returns whether the file has a picture, and each of the call's two tones."""
+
+    def decode_file(*options):
+        return subprocess.run(["ffmpeg", "-v", "quiet", "-i", path, *options, "-"], capture_output=True).stdout
+
+    tone_filters = (",".join([f"bandpass={frequency}:t=q:w=10"] * 2) for frequency in (400, 1000))
+    tones = (array.array("h", decode_file("-af", tone_filter, "-f", "s16le")) for tone_filter in tone_filters)
+    picture = decode_file("-frames:v", "1", "-pix_fmt", "gray", "-f", "rawvideo")
+    return len(picture) == 640 * 360, *(max(samples, default=0) > 3000 for samples in tones)
+
+
+def test_recording_of_a_call_survives_a_kill_of_the_recorder(session, tmp_path):
+    _, sender = start_call(session, tmp_path, "--allow-observers")
+    wait_until(session.list_activations)
+    session.issue_observer_token("--permissions", "watch,listen")
+    for name, is_killed in [("call.mkv", True), ("call-2.mkv", False)]:
+        recorder = session.start_end("observer", "record", "--output", tmp_path / "call.mkv")
+        wait_until(lambda name=name: all(probe_recording(tmp_path / name)))
+        (recorder.kill if is_killed else sender.terminate)()
+        assert recorder.wait(30) == (-signal.SIGKILL if is_killed else 0)
+    assert all(probe_recording(tmp_path / "call.mkv") + probe_recording(tmp_path / "call-2.mkv"))
+
+
+def test_recorder_refuses_the_users_token(session, tmp_path):
+    assert session.start_end("client", "record", "--output", tmp_path / "call.mkv").wait(30) == 2
+    assert "must hold an observer's token" in (tmp_path / "client.log").read_text()

@@ -14,6 +14,8 @@ const sleep = (durationMs: number): Promise<void> => new Promise((resolve) => se
  * it.
  */
 export class Clipboard {
+  /** An observer has no channels. */
+  isEnabled = false;
   readonly channel: ReliableMessageChannel;
   #desktopText = "";
   /** What the local clipboard held at the last paste, or since the desktop's text was written to it. */
@@ -53,7 +55,7 @@ export class Clipboard {
   }
 
   #handlePasteEvent(event: ClipboardEvent): void {
-    if (event.target instanceof HTMLTextAreaElement) return;
+    if (!this.isEnabled || event.target instanceof HTMLTextAreaElement) return;
     const text = event.clipboardData?.getData("text/plain") ?? "";
     // While a write is pending, the desktop's text is the newer one.
     const isNew = text !== "" && !(this.#isLocalWritePending && text === this.#localText);

@@ -16,17 +16,31 @@ export class Cursor {
   readonly #image = getElement<HTMLImageElement>("cursor");
   #hotspot: Point | null = null;
   #localMoveTime = -Infinity;
+  #position: Bytes | null = null;
 
-  constructor(private readonly view: DesktopView) {
+  constructor(
+    private readonly view: DesktopView,
+    hasInput: () => boolean,
+  ) {
     view.canvas.addEventListener("pointermove", () => {
+      if (!hasInput()) return;
+      this.#position = null;
       this.#localMoveTime = performance.now();
       this.#image.hidden = true;
     });
+    addEventListener("resize", () => this.drawCursor());
   }
 
   handlePosition(message: Bytes): void {
-    if (message.length < POSITION_SIZE || this.#hotspot === null || this.view.canvas.width === 0) return;
-    if (performance.now() - this.#localMoveTime < LOCAL_CONTROL_MS) return;
+    if (message.length < POSITION_SIZE || performance.now() - this.#localMoveTime < LOCAL_CONTROL_MS) return;
+    this.#position = message;
+    this.drawCursor();
+  }
+
+  /** Call it also when the picture has moved in the window. */
+  drawCursor(): void {
+    const message = this.#position;
+    if (message === null || this.#hotspot === null || this.view.canvas.width === 0) return;
     const fields = new DataView(message.buffer, message.byteOffset);
     const { x, y } = convertToWindow(this.view, { x: fields.getInt32(0), y: fields.getInt32(4) });
     this.#image.style.translate = `${x - this.#hotspot.x}px ${y - this.#hotspot.y}px`;
@@ -50,5 +64,6 @@ export class Cursor {
     this.#hotspot = { x, y };
     this.#image.src = shape.toDataURL();
     this.view.canvas.style.cursor = `url(${this.#image.src}) ${x} ${y}, default`;
+    this.drawCursor();
   }
 }

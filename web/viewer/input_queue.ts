@@ -3,6 +3,8 @@ import { type ClientSession, type ViewerMessage, VuoraError } from "../client/in
 /** Sends input in order, and can hold it back until the clipboard has arrived. */
 export class InputQueue {
   isSessionActive = false;
+  /** Without it, messages are discarded. */
+  hasInput = false;
   #tail: Promise<unknown> = Promise.resolve();
   #deferredPosition: ViewerMessage | null = null;
 
@@ -12,6 +14,7 @@ export class InputQueue {
   ) {}
 
   sendMessage(message: ViewerMessage): void {
+    if (!this.hasInput) return;
     // During an outage, movements would fill the session's queue and leave no room for keys.
     if (message.type === "pointer" && !this.isSessionActive) {
       this.#deferredPosition = message;

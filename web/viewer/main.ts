@@ -3,6 +3,7 @@ import { startCamera } from "./camera.js";
 import { Clipboard } from "./clipboard.js";
 import { Cursor } from "./cursor.js";
 import { getElement } from "./elements.js";
+import { InputOwnership } from "./input_ownership.js";
 import { InputQueue } from "./input_queue.js";
 import { Keyboard } from "./keyboard.js";
 import { startMicrophone } from "./microphone.js";
@@ -46,6 +47,8 @@ async function runViewer(link: SessionLink, token: string): Promise<void> {
     handleCursor: (data) => cursor.handlePosition(data),
     handleCursorShape: (data) => cursor.handleShape(data),
     handleAudio: (_index, data) => speaker.handlePacket(data),
+    handleUserAudio: (_index, data) => userSpeaker.handlePacket(data),
+    handleInputOwnership: (hasInput) => ownership.handleChange(hasInput),
     handleChannel(channel) {
       if (channel === clipboard.channel.channel) clipboard.channel.handleChange();
     },
@@ -59,18 +62,20 @@ async function runViewer(link: SessionLink, token: string): Promise<void> {
     () => {
       status.updateStatus();
       monitorControls.updateControls();
+      cursor.drawCursor();
     },
   );
   const status: StatusDisplay = new StatusDisplay(picture);
   const input = new InputQueue(session, showInputNotice);
+  const ownership = new InputOwnership(session, input);
   const clipboard = new Clipboard(session, showNotice);
-  const cursor = new Cursor(picture);
-  const speaker = new Speaker();
+  const cursor = new Cursor(picture, () => input.hasInput);
+  const [speaker, userSpeaker] = [new Speaker(), new Speaker()];
   const sendInput = input.sendMessage.bind(input);
   const keyboard = new Keyboard(sendInput, () => input.holdUntil(clipboard.waitForPaste()));
   const monitorControls: MonitorControls = new MonitorControls(picture, sendInput);
   new Pointer(picture, sendInput, (event) => keyboard.synchronizeModifiers(event));
-  const stopDevices = connectToolbar(speaker, {
+  const stopDevices = connectToolbar([speaker, userSpeaker], {
     microphone: (handleEnd) =>
       startMicrophone((packet) => void session.sendAudio(packet).catch(ignoreClosedError), handleEnd),
     camera: (handleEnd) => startCamera(session, handleEnd),
@@ -83,6 +88,13 @@ async function runViewer(link: SessionLink, token: string): Promise<void> {
     session.setMaxFrameRate(picture.updateFrameRateLimit(performance.now())).catch(() => {});
   }, QUALITY_INTERVAL_MS);
   status.updateStatus();
+  const permissions = await session.getPermissions();
+  ownership.applyPermissions(permissions);
+  monitorControls.mayResize = clipboard.isEnabled = permissions.user;
+  status.expectsPicture = permissions.watch;
+  for (const id of ["camera", "clipboard"]) getElement(id).hidden = !permissions.user;
+  getElement("microphone").hidden = !permissions.input;
+  getElement("sound").hidden = !permissions.listen;
 }
 
 const link = new SessionLink();

@@ -7,6 +7,7 @@ const LAYOUT_REQUEST_DELAY_MS = 200;
 
 /** Lets the user choose a monitor, and gives a resizable desktop's monitor the window's size while it is shown alone. */
 export class MonitorControls {
+  mayResize = false;
   readonly #monitorButton = getElement("monitor");
   readonly #fitButton = getElement("fit");
   #requestTimer: number | undefined;
@@ -33,7 +34,8 @@ export class MonitorControls {
     const { layout, selectedId } = this.picture;
     this.#monitorButton.hidden = (layout?.monitors.length ?? 1) === 1;
     this.#monitorButton.textContent = selectedId === null ? "All monitors" : `Monitor ${selectedId + 1}`;
-    this.#fitButton.hidden = !layout?.isResizable || (selectedId === null && layout.monitors.length > 1);
+    this.#fitButton.hidden =
+      !this.mayResize || !layout?.isResizable || (selectedId === null && layout.monitors.length > 1);
     clearTimeout(this.#requestTimer);
     this.#requestTimer = setTimeout(() => this.#requestLayout(), LAYOUT_REQUEST_DELAY_MS);
   }

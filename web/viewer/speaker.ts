@@ -6,7 +6,7 @@ const START_DELAY_S = 0.06;
 /** Packets beyond this backlog are dropped, so that a burst leaves no lasting delay. */
 const MAX_DELAY_S = 0.15;
 
-/** Plays the desktop's Opus packets. A browser permits sound only after the user's first key or click. */
+/** Plays one stream of Opus packets. A browser permits sound only after the user's first key or click. */
 export class Speaker {
   isEnabled = true;
   #context: AudioContext | undefined;

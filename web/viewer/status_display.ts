@@ -44,6 +44,7 @@ function countLostFrames({ lostFrameCounts }: SessionStatistics): number {
 
 /** Shows the session's state and quality, and why there is no current picture. */
 export class StatusDisplay {
+  expectsPicture = true;
   #event: SessionEvent = { state: "connecting", gatewayId: 0, epoch: 0, cause: "" };
   #stateTime = performance.now();
   #previous: { statistics: SessionStatistics; time: number } | undefined;
@@ -111,6 +112,6 @@ export class StatusDisplay {
     }
     if (this.picture.problem !== null) return texts.PICTURE_TEXTS[this.picture.problem];
     if (this.#isLosingAllFrames) return texts.LOSSY_TEXT;
-    return this.picture.hasPicture ? undefined : texts.NO_FRAME_TEXT;
+    return this.picture.hasPicture ? undefined : this.expectsPicture ? texts.NO_FRAME_TEXT : texts.LISTENING_TEXT;
   }
 }

@@ -44,6 +44,8 @@ const CAUSE_TEXTS: Readonly<Record<string, StatusText>> = {
   },
   session_closed: { title: "The session has ended", detail: "The desktop closed it." },
   session_ended: { title: "The session has ended", detail: "The service ended it." },
+  observers_disabled: { title: "This desktop cannot be observed", detail: "Its agent admits no observers." },
+  observer_limit: { title: "This desktop has too many observers", detail: RETRYING },
   session_revoked: { title: "The session has ended", detail: "The service withdrew access to it." },
   replaced: { title: "The desktop is open elsewhere", detail: "Another window or device has taken over this session." },
   system_error: { title: "The viewer has failed", detail: "Reload the page." },
@@ -73,6 +75,10 @@ export const NO_DESKTOP_TEXT: StatusText = {
 export const NO_FRAME_TEXT: StatusText = {
   title: "Waiting for the picture",
   detail: "The desktop is connected, but no picture has arrived yet.",
+};
+export const LISTENING_TEXT: StatusText = {
+  title: "Sound only",
+  detail: "This link does not permit watching. Click to start the sound.",
 };
 export const LOSSY_TEXT: StatusText = {
   title: "The picture is delayed",

@@ -41,7 +41,10 @@ function connectDeviceButton(name: string, startDevice: DeviceStarter): () => vo
 }
 
 /** Returns the function that turns the devices off. */
-export function connectToolbar(speaker: Speaker, devices: Record<"microphone" | "camera", DeviceStarter>): () => void {
+export function connectToolbar(
+  speakers: readonly Speaker[],
+  devices: Record<"microphone" | "camera", DeviceStarter>,
+): () => void {
   const panel = getElement("toolbar-panel");
   getElement("toolbar-toggle").onclick = () => {
     panel.hidden = !panel.hidden;
@@ -50,8 +53,9 @@ export function connectToolbar(speaker: Speaker, devices: Record<"microphone" | 
   // The keyboard stays with the desktop.
   getElement("toolbar").onmousedown = (event) => event.preventDefault();
   getElement("sound").onclick = () => {
-    speaker.isEnabled = !speaker.isEnabled;
-    getElement("sound").ariaPressed = String(speaker.isEnabled);
+    const isEnabled = getElement("sound").ariaPressed !== "true";
+    for (const speaker of speakers) speaker.isEnabled = isEnabled;
+    getElement("sound").ariaPressed = String(isEnabled);
   };
   getElement("fullscreen").onclick = () =>
     toggleFullscreen().catch(() => showNotice("The browser does not allow full screen."));

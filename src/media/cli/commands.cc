@@ -69,6 +69,10 @@ CommandAction define_send_options(CLI::App& command) {
                 "Let the viewer choose the size and number of monitors; only for a virtual display")
       ->needs(display);
   command
+      .add_flag("--allow-observers", options->display.admits_observers,
+                "Admit observers' tokens, and log each observer")
+      ->needs(display);
+  command
       .add_option("--camera-output", options->display.camera_path,
                   "File or FIFO for the viewer's camera, as raw H.264; - is standard output")
       ->needs(display);
@@ -97,6 +101,8 @@ CommandAction define_view_options(CLI::App& command) {
                    "Also display frames that arrive after their deadline, as behind a download");
   command.add_option("--camera", options->view.camera_path,
                      "Video file or pipe to send as the camera; - is standard input");
+  command.add_flag("--take-input", options->view.takes_input,
+                   "As an observer, take the keyboard and mouse from the user");
   command.add_option("--monitor-count", options->view.monitor_count, "Ask a resizable desktop for this many monitors")
       ->check(CLI::Range(1, VUORA_MAX_MONITOR_COUNT));
   return create_action([options] { view_display(options->session, options->view); });
@@ -104,6 +110,7 @@ CommandAction define_view_options(CLI::App& command) {
 
 CommandAction define_record_options(CLI::App& command) {
   const auto options = define_session_options(command, "client");
+  command.get_option("--token-file")->description("File with an observer's token; read again to renew it");
   command.add_option("--output", options->output_path, "Matroska file; if it exists, the name gets a number")
       ->required();
   return create_action([options] { record_session(options->session, options->output_path); });
@@ -122,7 +129,7 @@ const CommandRegistration kReceiveCommand("receive", "Write a session's first mo
                                           define_receive_options);
 const CommandRegistration kViewCommand("view", "Show a session in windows, and send its keys and pointer",
                                        define_view_options);
-const CommandRegistration kRecordCommand("record", "Record a session's monitors and sound in a Matroska file",
+const CommandRegistration kRecordCommand("record", "As an observer, record a session's monitors and sound",
                                          define_record_options);
 const CommandRegistration kSplitCommand("split", "Split a clip into frames; `vuora run` calls this for the key `video`",
                                         define_split_options);

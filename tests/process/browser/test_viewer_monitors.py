@@ -1,4 +1,4 @@
-"""The viewer's monitors, resizing and camera, against `vuora-media send`."""
+"""The viewer's monitors, resizing, camera and observing, against `vuora-media send`."""
 
 import subprocess
 
@@ -22,11 +22,11 @@ def desktop(session, start_process):
 
 @pytest.fixture
 def start_sender(session, desktop, start_process, tmp_path):
-    def spawn_sender(*options):
+    def spawn_sender(*options, **link_parameters):
         (tmp_path / "desktop.token").write_text(session.desktop_token)
         options += ("--token-file", tmp_path / "desktop.token", "--display", desktop.name, "--fps", "10")
         start_process(MEDIA_BINARY, "send", "--gateway", session.gateways[0].settings["desktop_bind"], *options)
-        session.open_viewer()
+        session.open_viewer(**link_parameters)
 
     return spawn_sender
 
@@ -57,6 +57,32 @@ def test_resizable_desktop_follows_the_window_up_to_its_largest_size(browser, de
     browser.resize_viewport(1280, 720)
     wait_until(lambda: desktop.list_monitors() == ["640x360+0+0"])
     browser.wait_for_color(BLUE, 1200)
+
+
+def test_observer_sees_the_pointer_and_moves_it_only_with_the_control(
+    session, browser, desktop, start_sender, start_process, tmp_path
+):
+    (tmp_path / "client.token").write_text(session.client_token)
+    options = ["--gateway", session.gateways[0].settings["client_bind"], "--token-file", tmp_path / "client.token"]
+    start_process(MEDIA_BINARY, "receive", *options, "--output", tmp_path / "user.h264")
+    start_sender("--allow-observers", "--resizable", token=session.issue_token("observer", permissions="watch,input"))
+    browser.wait_for_color(GREEN, 500)
+
+    def move_pointer(x, y):
+        pointer = ActionBuilder(browser.driver)
+        pointer.pointer_action.move_to_location(x, y)
+        pointer.perform()
+
+    browser.click_element("toolbar-toggle")
+    assert [browser.read_text(name) for name in ("camera", "clipboard", "fit")] == ["", "", ""]
+    desktop.run_xdotool("mousemove", "10", "150")
+    move_pointer(600, 600)
+    wait_until(lambda: 0 < browser.run_script("return cursor.getBoundingClientRect().x") <= 20)
+    browser.click_element("control")
+    browser.wait_for_text("notice", "You control")
+    assert desktop.run_xdotool("getmouselocation").startswith("x:10 y:150 ")
+    move_pointer(640, 400)
+    wait_until(lambda: desktop.run_xdotool("getmouselocation").startswith("x:320 y:200 "))
 
 
 def test_camera_reaches_the_desktop(browser, start_sender, tmp_path):
