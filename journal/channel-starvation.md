@@ -35,9 +35,22 @@ desktop keeps 40 segments in the gateway, and its retransmission waited behind t
 
 The limit of 5 s is that of a first picture. At 3 s the clause failed links that carried their reserve, but lost a segment twice.
 
+## The start of a transfer on a busy link
+
+21 of 20,000 difficult seeds still failed, nearly all in a session's first seconds. The gateway had admitted the first 20 segments at the 30 Mbps
+that an unmeasured path assumes, and then sent them at 5% of about 1 Mbps.
+
+| Change, cumulative | Those 21 seeds that fail |
+| --- | --- |
+| A segment is also lost a quarter of a round trip after a later one of the same burst arrives, and the oldest ignores the window | 18 |
+| The gateway discards the end of its queue when the link's rate falls steeply | 10 |
+| The retransmission timeout does not back off, and the smallest queue is 4 KB in place of 8 | 6 |
+| While the oldest segment is lost for the second time, no other leaves | 4 |
+
+I had expected the first to suffice, but the retransmission then waited behind the same queue. The back-off protected nothing, because the lowest rate
+is five segments a second anyway.
+
 ## Open
 
-- A thin upstream that 500 to 1,000 input events a second and a call keep full drops the channel's larger datagrams for 6 s
-  (seed 2000000000018).
-- A link whose rate collapses just after a transfer's slow start can still hold a retransmission for over 5 s
-  (seeds 2000092000138 and 2000097016913).
+- A thin upstream that 500 to 1,000 input events a second and a call keep full can drop the channel's larger datagrams for 5 s.
+- In an office with under 0.7 Mbps for each session, the reserve carries two segments a second, so three losses of one segment take 5 s.

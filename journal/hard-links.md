@@ -155,3 +155,21 @@ Ten more rules were switched off one at a time, on 208 random links. Each change
 | The younger age at each congestion | Varying links 0.9 points less smooth |
 | The budget's trial gain | Downloads 1.9 points less smooth |
 | The drain period; the longest interval of cuts; the least cut behind a policer; the error bound of volatility; the fairness gain | None, but these links are too short, too quiet or too heavy to exercise them |
+
+## A fixed encoder after a dip
+
+Real runs on a network with delays of up to 200 ms froze sessions for over 20 s. One hiccup had cut their estimate from 41 to 4.5 Mbps. Each keyframe
+then expired at that rate, the deltas behind it were discarded, and through jitter so little traffic proves no higher rate. In simulation, a dip to
+3 Mbps for 1 s did the same to 300 KB keyframes on 300 Mbps. The table has the worst freeze of six sessions at four seeds, in a run that ends after 20 s.
+
+| Change, cumulative | 5 ms of jitter | 15 ms | 30 ms |
+| --- | --- | --- | --- |
+| None | 20 s at all seeds | 17-20 s | 20 s at three seeds |
+| A failed recovery starts a rise test, which a queue does not stop | 20 s | 6-20 s | 2-7 s |
+| A fall that no bucket of 300 KB explains is no shaper | 7-20 s | 4-7 s | 2-8 s |
+| A supposed shaper gets padding too | 7-20 s | 4-7 s | 2-7 s |
+| It is forgotten once the link exceeds it | 7-19 s | 4-7 s | 2-7 s |
+
+A session without a false shaper has its picture about 2 s after the dip. The test must ignore the queue, because a radio's hold ended every step; the picture
+is frozen anyway. With a false shaper, the padding needs about 5 s to exceed the bucket at a gain of 1.14, and promise 3 permits no higher one.
+With 60 ms of jitter and holds of 150 ms, the worst freeze fell from 20 s to 9-10 s.

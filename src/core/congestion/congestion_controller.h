@@ -52,7 +52,7 @@ class CongestionController {
   /// Sets whether the encoder ignores its rate target, so that only the budget keeps the flow within its link.
   virtual void set_unresponsive(bool /*is_unresponsive*/) {}
   /// Call when a recovery frame has failed, and the budget would make the next one late too.
-  virtual void handle_failed_recovery(Timestamp /*now*/) {}
+  virtual void handle_failed_recovery(WireRate /*uplink_share*/, Timestamp /*now*/) {}
   /// Sets the rate of the gateway's own uplink. Call before activate_path.
   virtual void set_uplink_rate(WireRate /*rate*/) {}
   /// Undoes the latest cuts, whose cause was not the access link's congestion.

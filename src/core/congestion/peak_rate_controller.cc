@@ -87,6 +87,11 @@ void PeakRateController::verify_startup_shaper(Timestamp now) {
   probing_deadline_ = deadline;
 }
 
+void PeakRateController::request_rise_test(Timestamp now) {
+  is_rise_test_requested_ = true;
+  if (!rise_tester_.is_scheduled()) rise_tester_.schedule_test(now);
+}
+
 WireRate PeakRateController::get_proven_rate() const {
   if (is_shaped()) return get_rate();
   return std::max(previous_rate_, prober_.get_line_rate() < kFastLineRate ? prober_.get_proven_rate() : WireRate{});
@@ -106,6 +111,7 @@ void PeakRateController::add_report(const DeliveryReport& report, const DelayEst
   if (filter_.get_bucket_size() == WireBytes{}) shaper_.forget_suspected_bucket();
   const WireRate max_shaper_rate = compute_max_shaper_rate();
   for (const DeliverySample& sample : report.samples) shaper_.add_sample(sample, delays, max_shaper_rate);
+  if (is_rise_test_requested_) shaper_.forget_exceeded_bucket();
   if (is_shaped()) filter_.set_rate(shaper_.compute_trial_rate());
   // On a link that was never as fast as the line, other traffic has imitated the shaper, and the capacity has not
   // risen.
@@ -132,13 +138,14 @@ void PeakRateController::add_report(const DeliveryReport& report, const DelayEst
     rise_tester_.schedule_test(now);
   }
   const bool was_testing = rise_tester_.is_testing();
-  if (const WireRate tested_rate = rise_tester_.add_report(report, delays, now);
+  if (const WireRate tested_rate = rise_tester_.add_report(report, delays, is_rise_test_requested_, now);
       tested_rate > get_rate() / unproven_gain_) {
     filter_.set_rate(std::max(get_rate(), tested_rate));
     unproven_gain_ = get_rate() / tested_rate;
   }
   if (was_testing && !rise_tester_.is_testing()) {
     due_test_count_ = rise_tester_.has_met_limit() ? 0 : std::max(due_test_count_ - 1, 0);
+    is_rise_test_requested_ = false;
   }
   highest_rate_ = std::max(highest_rate_, get_rate() / unproven_gain_);
   for (const DeliverySample& sample : report.samples) {
@@ -223,11 +230,17 @@ WireBytes PeakRateController::poll_train_size(const DelayEstimator& delays, cons
   const bool is_quiet = delays.get_timing_error() + delays.get_foreign_queue_delay() < kMinDetectableQueue / 2 &&
                         decision.max_random_loss_rate >= 1 && rate < budget.share_limit * kLimitedFraction;
   const bool is_unshared = (budget.share_limit > get_rate() || is_quiet) && !budget.is_congested;
-  if (is_unshared && decision.max_random_loss_rate >= 1 && needs_rise_test(delays, budget)) {
+  is_rise_test_requested_ &=
+      get_rate() < kInitialCapacity && (!is_shaped() || now > shaper_.get_measurement_time() + kSettlingTime);
+  if ((is_unshared || is_rise_test_requested_) && decision.max_random_loss_rate >= 1 &&
+      needs_rise_test(delays, budget)) {
     const WireBytes size = rise_tester_.poll_train_size(get_rate() / unproven_gain_, delays, now);
     if (size > WireBytes{}) return size;
   }
   rise_tester_.stop_test(now);
+  // A false shaper shows only once the flow has sent more than the supposed bucket holds.
+  if (is_shaped() && is_rise_test_requested_ && decision.max_random_loss_rate >= 1)
+    return get_rate() * (kReactionDelay + delays.get_jitter());
   if (is_shaped()) return is_unshared ? shaper_.poll_train_size(delays.get_min_round_trip(), now) : WireBytes{};
   if (bucket_tester_.is_due(now) && needs_bucket_test(delays, is_unshared)) {
     return bucket_tester_.start_test(get_rate(), now);
@@ -253,6 +266,7 @@ bool PeakRateController::needs_bucket_test(const DelayEstimator& delays, bool is
 }
 
 bool PeakRateController::needs_rise_test(const DelayEstimator& delays, const BudgetStatus& budget) const {
+  if (is_rise_test_requested_ && !is_shaped()) return rise_tester_.is_testing() || !has_other_flows(delays);
   if (is_shaped() || budget.is_unresponsive || budget.is_volatile || report_time_ > frame_time_ + 1s) return false;
   // Jitter also hides other flows' frames, so a share limit may be the only sign of flows that a test would displace.
   if (budget.share_limit < kMaxCapacity) return false;

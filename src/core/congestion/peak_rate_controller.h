@@ -70,6 +70,8 @@ class PeakRateController {
   }
   /// Measures a new path once more if it seems shaped, provided that the settling time permits it.
   void verify_startup_shaper(Timestamp now);
+  /// An unresponsive flow's keyframes do not fit the rate. It then sends too little else to show a higher one.
+  void request_rise_test(Timestamp now);
   /// Sets `peak_rate`, `unproven_gain`, `max_peak_rate`, `shaper_rate`, `pacing_rate` and `max_own_queue`.
   /// `own_delay` is the queue that the flow's own bytes explain.
   void update_decision(RateDecision& decision, const DelayEstimator& delays, const BudgetStatus& budget,
@@ -125,6 +127,7 @@ class PeakRateController {
   bool has_fallen_ = false;
   bool has_verified_shaper_ = false;
   bool has_reordered_ = false;
+  bool is_rise_test_requested_ = false;  // Until such a test has ended.
   int due_test_count_ =
       0;  // Of rise tests for a capacity that reordering or TCP's slow start hid from the first trains.
 };

@@ -119,7 +119,7 @@ void RateController::set_unresponsive(bool is_unresponsive) {
   if (std::exchange(is_unresponsive_, is_unresponsive) != is_unresponsive) backlog_ = {};
 }
 
-void RateController::handle_failed_recovery(Timestamp now) {
+void RateController::handle_failed_recovery(WireRate uplink_share, Timestamp now) {
   if (!is_unresponsive_ || !decision_.is_measured) return;
   // Behind the flow's own queue the link is the limit, and a higher rate would only lengthen that queue.
   // After a fall, jitter can make part of that queue seem foreign.
@@ -133,6 +133,7 @@ void RateController::handle_failed_recovery(Timestamp now) {
     peak_.limit_fall(std::min(peak_.get_rate() * 2, kMinResumeLinkRate));
   }
   peak_.verify_startup_shaper(now);
+  if (peak_.get_rate() < uplink_share) peak_.request_rise_test(now);
   backlog_.handle_failed_recovery(delays_, now);
   peak_.limit_fall(backlog_.get_min_peak_rate(peak_.get_max_rate()));
   update_decision(delays_.get_queue_delay());

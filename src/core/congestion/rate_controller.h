@@ -20,7 +20,7 @@ class RateController final : public CongestionController {
   ProbeRequest handle_report(const DeliveryReport& report, Timestamp now) override;
   void handle_feedback_timeout(Duration excess_delay) override;
   void forget_congestion() override;
-  void handle_failed_recovery(Timestamp now) override;
+  void handle_failed_recovery(WireRate uplink_share, Timestamp now) override;
   void set_uplink_rate(WireRate rate) override { peak_.set_uplink_rate(rate); }
   void set_unresponsive(bool is_unresponsive) override;
   [[nodiscard]] const RateDecision& get_decision() const override { return decision_; }

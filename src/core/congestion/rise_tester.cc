@@ -21,10 +21,11 @@ constexpr Duration kMaxTestInterval = 30s;
 
 }  // namespace
 
-WireRate RiseTester::add_report(const DeliveryReport& report, const DelayEstimator& delays, Timestamp now) {
+WireRate RiseTester::add_report(const DeliveryReport& report, const DelayEstimator& delays, bool tolerates_queue,
+                                Timestamp now) {
   if (!is_testing()) return {};
   has_met_limit_ = delays.get_queue_delay() > kSaturatedQueueDelay + delays.get_jitter() * 3 / 2;
-  if (has_met_limit_) {
+  if (has_met_limit_ && !tolerates_queue) {
     stop_test(now);
     return {};
   }

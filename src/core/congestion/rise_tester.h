@@ -9,7 +9,9 @@ namespace vuora {
 class RiseTester {
  public:
   /// Returns the rate that `report` proves by ending a step, or 0. `delays` must have seen `report`.
-  [[nodiscard]] WireRate add_report(const DeliveryReport& report, const DelayEstimator& delays, Timestamp now);
+  /// With `tolerates_queue`, only a step that gains nothing ends the test.
+  [[nodiscard]] WireRate add_report(const DeliveryReport& report, const DelayEstimator& delays, bool tolerates_queue,
+                                    Timestamp now);
   /// Ends a test, and schedules the next one soon. Call when the rate has fallen, or may be too low.
   void schedule_test(Timestamp now);
   /// Starts a test that is due. Returns the size of the padding that continues the train, or 0.
@@ -17,6 +19,7 @@ class RiseTester {
   /// Does nothing unless is_testing.
   void stop_test(Timestamp now);
 
+  [[nodiscard]] bool is_scheduled() const { return due_time_ != kNever; }
   [[nodiscard]] bool is_testing() const { return step_time_ != kNever; }
   /// Returns whether the link has delayed the latest test by more than jitter explains.
   [[nodiscard]] bool has_met_limit() const { return has_met_limit_; }

@@ -141,8 +141,11 @@ void ShaperModel::detect_bucket(const SaturationMeter::Measurement& measurement,
   const bool has_other_traffic =
       std::max(timing_error - 2 * delays.get_jitter(), first_delay_) > kMinShaperBucketSize / measurement.max_rate;
   if (measurement.min_rate > rate_ * kRateStep) bucket_size_ = {};
-  if (envelope_.compute_excess(measurement.max_rate * kShaperRateTolerance, departure_time_ + timing_error) >
-      kMinShaperBucketSize) {
+  const WireBytes excess =
+      envelope_.compute_excess(measurement.max_rate * kShaperRateTolerance, departure_time_ + timing_error);
+  if (excess > kMaxBucketSize) {
+    bucket_size_ = {};  // No bucket explains it, so the capacity has fallen.
+  } else if (excess > kMinShaperBucketSize) {
     if (bucket_size_ == WireBytes{}) suspicion_time_ = departure_time_;
     update_bucket_size(measurement);
     highest_rate_ = {};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "core/congestion/delay_estimator.h"
 #include "core/congestion/delivery_envelope.h"
 #include "core/congestion/saturation_meter.h"
@@ -23,6 +25,10 @@ class ShaperModel {
   /// Call while the link is known to delay the start of every train.
   void forget_suspected_bucket() {
     if (!is_shaped_ && bucket_size_ > WireBytes{}) forget_bucket();
+  }
+  /// Call while padding keeps the supposed bucket from refilling. A link that then exceeds it is not that shaper.
+  void forget_exceeded_bucket() {
+    if (std::exchange(is_rise_suspected_, false)) forget_bucket();
   }
   /// Returns true once after the rate has recently risen by an unknown factor, and then forgets the shaper.
   [[nodiscard]] bool poll_rate_rise();

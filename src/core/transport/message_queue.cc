@@ -46,4 +46,11 @@ void MessageQueue::pop_payloads(std::size_t count) {
   first_offset_ = 0;
 }
 
+std::size_t MessageQueue::drop_last_payload() {
+  const std::size_t size = payloads_.back().size;
+  payloads_.pop_back();
+  bytes_.resize(bytes_.size() - size);
+  return size;
+}
+
 }  // namespace vuora

@@ -26,6 +26,8 @@ class MessageQueue {
   /// Returns the queued payloads, one after the other.
   [[nodiscard]] ByteView get_payloads() const { return ByteView(bytes_).subspan(first_offset_); }
   void pop_payloads(std::size_t count);
+  /// Removes the newest payload, and returns its size. The queue must not be empty.
+  std::size_t drop_last_payload();
   void list_hot_memory(PrefetchList& list) const {
     constexpr std::size_t kTypicalMessageSize = 64;
     list.add_range(payloads_.data(), sizeof(Payload));

@@ -127,6 +127,7 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
   }
   loss_model.limit_loss_rate(decision.max_random_loss_rate);
   update_status();
+  trim_bulk_queue();
   if (digest.losses.datagram_count > 0) tail_timer_.record_report(hold_time, arrival_time);
   frames_.finish_report(now);
   if (segmentation_.finish_report()) restart_measurements(now);
@@ -221,12 +222,23 @@ void PathSender::update_status() {
 
 // Frames and bursts.
 
-bool PathSender::queue_bulk_message(ByteView message) {
+std::size_t PathSender::get_max_bulk_queue_size() const {
   // A retransmitted segment waits behind the whole queue, which therefore holds only what its reserve sends in 1.2 s.
   constexpr Duration kMaxBulkQueueDuration = 60ms;
-  constexpr WireBytes kMinBulkQueueSize{8'000};
-  const WireBytes max_size = std::max(status_.drain_rate * kMaxBulkQueueDuration, kMinBulkQueueSize);
-  return std::cmp_less(queue_.get_bulk_byte_count(), max_size.count) && queue_.push_bulk_message(message);
+  constexpr WireBytes kMinBulkQueueSize{4'000};
+  return static_cast<std::size_t>(std::max(status_.drain_rate * kMaxBulkQueueDuration, kMinBulkQueueSize).count);
+}
+
+bool PathSender::queue_bulk_message(ByteView message) {
+  return queue_.get_bulk_byte_count() < get_max_bulk_queue_size() && queue_.push_bulk_message(message);
+}
+
+void PathSender::trim_bulk_queue() {
+  const std::size_t max_size = get_max_bulk_queue_size();
+  if (queue_.get_bulk_byte_count() < max_size * 3 / 2) return;
+  while (queue_.get_bulk_byte_count() >= max_size) {
+    counters_.discarded[DiscardCause::message_rate_limit] += compute_message_traffic(queue_.drop_last_bulk_payload());
+  }
 }
 
 Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output, Timestamp now) {
@@ -271,7 +283,7 @@ void PathSender::start_frame(Frame frame, WireRate uplink_share, Timestamp now) 
     queue_.push_probes({.ping_count = 1}, now);
   const Duration send_budget = frame.send_deadline - frame.descriptor.capture_time;
   if (frame.recovery_attempt > 1 && estimate_frame_size(frame.body.size()) / status_.drain_rate > send_budget * 3 / 4) {
-    controller_->handle_failed_recovery(now);
+    controller_->handle_failed_recovery(uplink_share, now);
     update_status();
   }
   writer_.record_frame_start(frame, now);

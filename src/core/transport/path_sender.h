@@ -113,6 +113,9 @@ class PathSender final : private SentHistory::Listener {
   void handle_tail_timeout(Timestamp now);
   void adapt_burst_duration(const FeedbackDigest& digest);
   void update_status();
+  [[nodiscard]] std::size_t get_max_bulk_queue_size() const;
+  /// Discards the newest bulk messages after a steep fall of the rate at which they were admitted.
+  void trim_bulk_queue();
 
   TransportCounters& counters_;
   PathStatus status_;

@@ -20,6 +20,8 @@ class SendQueue {
   bool push_bulk_message(ByteView message) {
     return bulk_messages_.push_message(message, mtu_.get_datagram_size(), payload_id_);
   }
+  /// See MessageQueue::drop_last_payload.
+  std::size_t drop_last_bulk_payload() { return bulk_messages_.drop_last_payload(); }
   void push_probes(const ProbeRequest& request, Timestamp now);
   /// Lets `size` bytes of other traffic replace padding of the requested train.
   void shorten_train(WireBytes size) { pending_probe_size_ -= std::min(size, pending_probe_size_); }

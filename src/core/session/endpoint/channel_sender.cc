@@ -5,11 +5,9 @@ namespace {
 
 // Segments leave in bursts of this length, which keeps a transfer under 1,000 wake-ups a second at each node.
 constexpr Duration kSegmentBurstDuration = 2ms;
-// A segment may wait in the gateway for a whole frame deadline.
+// A segment may wait in the gateway for a whole frame deadline. The timeout does not back off: it is already slower
+// than the lowest rate, and a queue that input and audio keep full drops most retransmissions.
 constexpr Duration kSegmentTimeoutMargin = kFrameDeadline;
-constexpr int kMaxSegmentTimeoutExponent = 3;
-// A queue that input and audio keep full can drop several retransmissions in a row.
-constexpr Duration kMaxSegmentTimeout = 1250ms;
 
 }  // namespace
 
@@ -54,18 +52,25 @@ void ChannelSender::handle_acknowledgment(const ChannelAcknowledgment& acknowled
 
   const auto sampled = std::ranges::upper_bound(in_flight_, sample.local_send_time, {}, &Transmission::send_time);
   const std::size_t in_flight_count = sampled == in_flight_.begin() ? 0 : std::prev(sampled)->in_flight_count;
-  const std::size_t acknowledged_count = std::erase_if(
-      in_flight_, [this](const Transmission& transmission) { return is_acknowledged(transmission.index); });
-  // As in RACK, a segment is lost once one that left a quarter of a round trip later has arrived.
-  const Timestamp lost_send_time = sample.local_send_time - (pacer_.get_round_trip() / 4);
+  const auto is_delivered = [this](const Transmission& transmission) { return is_acknowledged(transmission.index); };
+  // Only the sampled transmission is known to have arrived, because an earlier copy also acknowledges its segment.
+  const auto newest = std::find_if(std::make_reverse_iterator(sampled), in_flight_.rend(), is_delivered);
+  std::for_each(newest, in_flight_.rend(), [now](Transmission& transmission) {
+    transmission.overtaking_time = std::min(transmission.overtaking_time, now);
+  });
+  const std::size_t acknowledged_count = std::erase_if(in_flight_, is_delivered);
+  // As in RACK, a segment is lost a quarter of a round trip after a later one has arrived, or if that left so much
+  // later.
+  const Duration reordering_window = pacer_.get_round_trip() / 4;
   std::size_t lost_count = 0;
-  for (; !in_flight_.empty() && in_flight_.front().send_time < lost_send_time; ++lost_count) {
+  for (; !in_flight_.empty() && (in_flight_.front().send_time < sample.local_send_time - reordering_window ||
+                                 in_flight_.front().overtaking_time < now - reordering_window);
+       ++lost_count) {
     queued_indexes_.insert(in_flight_.front().index);
     in_flight_.pop_front();
   }
   if (acknowledged_count == 0) return;
   if (in_flight_count > 0) pacer_.record_acknowledgment(sample, in_flight_count, acknowledged_count, lost_count);
-  timeout_count_ = 0;
   start_retransmission_timer(now);
 }
 
@@ -95,7 +100,6 @@ bool ChannelSender::is_acknowledged(std::uint64_t index) const {
 void ChannelSender::restart_transmission(Duration round_trip, Timestamp now) {
   for (const Transmission& transmission : std::exchange(in_flight_, {})) queued_indexes_.insert(transmission.index);
   pacer_ = ChannelPacer(profile_, round_trip);
-  timeout_count_ = 0;
   retransmission_time_ = kNever;
   if (!streams_.empty()) poll_time_ = now;
 }
@@ -104,7 +108,10 @@ std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
   if (now < get_next_timeout()) return std::nullopt;
   const bool is_probe = now >= retransmission_time_;
   if (is_probe) handle_retransmission_timeout();
-  const bool may_send = is_probe || pacer_.is_window_open(in_flight_.size());
+  // The receiver delivers nothing until it has the oldest segment, and others would take its room in a full queue.
+  const bool is_head_lost_again = !segments_.empty() && segments_.front().transmission_count > 2;
+  const bool may_send = is_probe || queued_indexes_.contains(base_index_) ||
+                        (!is_head_lost_again && pacer_.is_window_open(in_flight_.size()));
   if (!may_send || (queued_indexes_.empty() && !create_segment())) {
     poll_time_ = kNever;
     if (may_send) pacer_.record_pause();
@@ -120,7 +127,8 @@ std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
   const std::uint64_t index = queued_indexes_.extract(queued_indexes_.begin()).value();
   in_flight_.push_back({index, now, in_flight_.size() + 1});
   if (retransmission_time_ == kNever) start_retransmission_timer(now);
-  const Segment& segment = segments_[index - base_index_];
+  Segment& segment = segments_[index - base_index_];
+  ++segment.transmission_count;
   if (segment.channel == camera_channel_) pacer_.record_camera_segment();
   return ChannelSegment{index, now, segment.channel, segment.data};
 }
@@ -131,7 +139,6 @@ void ChannelSender::handle_retransmission_timeout() {
   const std::optional<ChannelNumber> blocked_channel = find_blocked_channel();
   if (segments_.empty() && blocked_channel) segments_.push_back({.channel = *blocked_channel});
   if (segments_.empty()) return;
-  timeout_count_ = std::min(timeout_count_ + 1, kMaxSegmentTimeoutExponent);
   std::erase_if(in_flight_, [this](const Transmission& transmission) { return transmission.index == base_index_; });
   queued_indexes_.insert(base_index_);
 }
@@ -161,8 +168,7 @@ bool ChannelSender::create_segment() {
 }
 
 void ChannelSender::start_retransmission_timer(Timestamp now) {
-  retransmission_time_ =
-      now + std::min((pacer_.get_round_trip() + kSegmentTimeoutMargin) * (1 << timeout_count_), kMaxSegmentTimeout);
+  retransmission_time_ = now + pacer_.get_round_trip() + kSegmentTimeoutMargin;
 }
 
 }  // namespace vuora

@@ -49,12 +49,14 @@ class ChannelSender {
     ChannelNumber channel = 0;
     ByteVector data;
     bool is_acknowledged = false;
+    int transmission_count = 0;
   };
 
   struct Transmission {
     std::uint64_t index = 0;
     Timestamp send_time;
-    std::size_t in_flight_count = 0;  // Including this one.
+    std::size_t in_flight_count = 0;     // Including this one.
+    Timestamp overtaking_time = kNever;  // When a later transmission was first acknowledged.
   };
 
   void mark_acknowledged(const ChannelAcknowledgment& acknowledgment);
@@ -78,7 +80,6 @@ class ChannelSender {
   Timestamp pacing_time_ = Timestamp::min();
   Timestamp poll_time_ = kNever;
   Timestamp retransmission_time_ = kNever;
-  int timeout_count_ = 0;
 };
 
 }  // namespace vuora
