@@ -68,6 +68,17 @@ def define_download_case(queue_ms: int, target: Target) -> Case:
     return define_case(45, groups, [target], warmup_s=DOWNLOAD_START_S, events=events)
 
 
+def define_frame_size_case() -> Case:
+    """Clean home links, with encoders that obey the frame size limit."""
+    keys = {"limits_frame_size": True, "audio_hz": 50, "cursor_hz": 60, "input_hz": 10}
+    groups = [
+        define_group(f"{trace}_{mbps}", 1, trace, {"capacity_mbps": mbps, "delay_ms": 15}, **keys)
+        for mbps in (5, 10, 25)
+        for trace in ("call_center", "office", "window_drag", "designer")
+    ]
+    return define_case(40, groups, [define_target("frame_delay.p99_ms", "<=", 25)])
+
+
 def define_fall_case() -> Case:
     """The only target is that every promise holds, also for an encoder that ignores its target."""
     links: dict[str, Table] = {
@@ -131,6 +142,7 @@ def define_hard_cases(directory: Path, capacity_traces: Sequence[Path]) -> dict[
         "two_paths": define_reordering_case(directory),
         "download_300": define_download_case(300, decoded_frames),
         "download_150": define_download_case(150, lost_frames),
+        "slow_links": define_frame_size_case(),
         "fall_to_2": define_fall_case(),
         "burst_loss": define_burst_loss_case("adaptive_parity"),
         "burst_parity": define_burst_loss_case("burst_parity"),

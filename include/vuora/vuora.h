@@ -291,6 +291,9 @@ VUORA_API vuora_status vuora_set_max_frame_rate(vuora_session* session, uint32_t
 VUORA_API vuora_status vuora_set_late_frame_display(vuora_session* session, bool is_enabled);
 /** Desktop only. Sets `*frames_per_second` to the most frames that the encoder should produce; 0 is no limit. */
 VUORA_API vuora_status vuora_get_frame_rate_target(vuora_session* session, uint32_t* frames_per_second);
+/** Desktop only. Sets `*bytes` to the largest frame that the client's link carries without a noticeable delay; 0 is no
+ *  limit. It suits the encoder's rate control buffer (VBV). A keyframe grant has its own budget. */
+VUORA_API vuora_status vuora_get_frame_size_limit(vuora_session* session, uint64_t* bytes);
 /** Desktop only. The newest update is delivered. */
 VUORA_API vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t size);
 /** Desktop only. The newest shape is delivered, on the capacity that video leaves. A recent one is not sent again. */

@@ -74,6 +74,7 @@ struct Group {
   std::uint32_t weight = 1;
   PayloadRate max_rate = PayloadRate::from_mbps(25);
   bool adaptive = true;
+  bool limits_frame_size = false;
   int feedback_lag_frames = 3;
   PayloadBytes keyframe_size{300'000};
   bool aligned = false;

@@ -24,6 +24,8 @@ class FrameSource {
 
   [[nodiscard]] virtual EncoderCapabilities get_capabilities() const = 0;
   virtual void handle_rate_target(PayloadRate target) = 0;
+  /// 0 is no limit.
+  virtual void set_frame_size_limit(PayloadBytes /*limit*/) {}
   /// The first grant starts the capture, with a keyframe.
   virtual void handle_keyframe_grant(const KeyframeGrant& grant, Duration time) = 0;
 

@@ -29,6 +29,10 @@ void MonitorEncoders::handle_rate_target(PayloadRate target) {
   divide_target();
 }
 
+void MonitorEncoders::set_frame_size_limit(PayloadBytes limit) {
+  for (TraceEncoder& encoder : encoders_) encoder.set_frame_size_limit(limit);
+}
+
 void MonitorEncoders::handle_keyframe_grant(const KeyframeGrant& grant, Duration time) {
   encoders_.at(grant.monitor_id.value()).handle_keyframe_grant(grant, time);
 }

@@ -25,6 +25,7 @@ PayloadBytes RateControl::limit_frame_size(PayloadBytes content_size, Duration i
   recent_content_bytes_ = (recent_content_bytes_ * decay) + static_cast<double>(content_size.count);
   recent_frame_count_ = (recent_frame_count_ * decay) + 1;
   buffer_space_ = std::min(buffer_space_ + target_ * interval, target_ * std::max(kBufferDuration, interval));
+  if (buffer_limit_.count > 0) buffer_space_ = std::min(buffer_space_, buffer_limit_);
 
   const PayloadBytes min_size = std::min(content_size, kMinFrameSize);
   if (buffer_space_ < min_size) return {};

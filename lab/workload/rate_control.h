@@ -11,6 +11,8 @@ class RateControl {
   explicit RateControl(PayloadRate max_rate);
 
   void set_target(PayloadRate target);
+  /// Shortens the buffer to `limit`, unless that is 0.
+  void set_buffer_limit(PayloadBytes limit) { buffer_limit_ = limit; }
   [[nodiscard]] PayloadRate get_target() const { return target_; }
 
   /// Returns the encoded size of content that needs `content_size` without a limit, `interval` after the last frame.
@@ -28,6 +30,7 @@ class RateControl {
   PayloadRate max_rate_;
   PayloadRate target_;
   PayloadBytes buffer_space_;
+  PayloadBytes buffer_limit_;
   double recent_content_bytes_ = 0;  // Both decay exponentially.
   double recent_frame_count_ = 0;
 };

@@ -44,7 +44,9 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
   [[nodiscard]] Duration get_next_frame_tick() const override { return source_->get_next_tick(); }
 
   void capture_frame(Timestamp protocol_capture_time, Timestamp protocol_time) override {
-    if (source_->defer_tick(desktop_->get_statistics().frame_rate_target)) return;
+    const SessionStatistics statistics = desktop_->get_statistics();
+    if (source_->defer_tick(statistics.frame_rate_target)) return;
+    source_->set_frame_size_limit(statistics.frame_size_limit);
     const Duration tick = source_->get_next_tick();
     const FrameIndex index = desktop_->get_next_frame_index();
     const SourceFrame frame = source_->encode_frame(index);

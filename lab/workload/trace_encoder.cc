@@ -20,6 +20,10 @@ EncoderCapabilities TraceEncoder::get_capabilities() const {
 
 void TraceEncoder::handle_rate_target(PayloadRate target) { get_newest_feedback().target = target; }
 
+void TraceEncoder::set_frame_size_limit(PayloadBytes limit) {
+  if (group_.limits_frame_size) rate_control_.set_buffer_limit(limit);
+}
+
 void TraceEncoder::handle_keyframe_grant(const KeyframeGrant& grant, Duration time) {
   get_newest_feedback().grant = grant;
   // An encoder of a static screen has no frames in its pipeline, so it answers no later than one at 20 fps.

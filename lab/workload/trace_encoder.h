@@ -16,6 +16,7 @@ class TraceEncoder final : public FrameSource {
 
   [[nodiscard]] EncoderCapabilities get_capabilities() const override;
   void handle_rate_target(PayloadRate target) override;
+  void set_frame_size_limit(PayloadBytes limit) override;
   void handle_keyframe_grant(const KeyframeGrant& grant, Duration time) override;
   [[nodiscard]] Duration get_next_tick() const override;
   [[nodiscard]] bool defer_tick(FrameRate max_frame_rate) override;

@@ -1,7 +1,7 @@
-"""The frame rate target through the C API."""
+"""The frame rate target and the frame size limit through the C API."""
 
 import signal
-from ctypes import byref, c_uint32
+from ctypes import byref, c_uint32, c_uint64
 
 from lab import wait_until
 from live_session import load_library
@@ -17,6 +17,15 @@ def read_frame_rate_target(session):
 
 def set_max_frame_rate(session, frame_rate):
     assert load_library().vuora_set_max_frame_rate(session.client.handle, c_uint32(frame_rate)) == 0
+
+
+def test_desktop_gets_a_frame_size_limit_once_the_link_is_measured(fleet, open_session):
+    session = open_session(fleet.start_gateways(1), 1)
+    session.wait_for_frames()
+    get_limit, limit = load_library().vuora_get_frame_size_limit, c_uint64()
+    wait_until(lambda: get_limit(session.desktop.handle, byref(limit)) == 0 and limit.value >= 3000)
+    assert get_limit(session.client.handle, byref(limit)) == INVALID_ARGUMENT
+    assert get_limit(session.desktop.handle, None) == INVALID_ARGUMENT
 
 
 def test_clients_limit_reaches_the_desktop_across_a_failover(fleet, open_session):

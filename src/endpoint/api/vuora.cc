@@ -447,6 +447,12 @@ vuora_status vuora_get_frame_rate_target(vuora_session* session, uint32_t* frame
   });
 }
 
+vuora_status vuora_get_frame_size_limit(vuora_session* session, uint64_t* bytes) {
+  return call_sender(session, [&](DesktopSession& desktop, Timestamp /*now*/) {
+    *require_pointer(bytes, "bytes") = static_cast<std::uint64_t>(desktop.get_statistics().frame_size_limit.count);
+  });
+}
+
 vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t size) {
   return call_sender(session,
                      [&](DesktopSession& desktop, Timestamp now) { desktop.send_cursor(view_data(data, size), now); });

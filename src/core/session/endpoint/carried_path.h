@@ -15,6 +15,14 @@ class CarriedPath {
   void handle_client_change();
   [[nodiscard]] const PathEstimate& get_estimate() const { return path_; }
 
+  /// Returns the payload that the client's link carries in under 25 ms, or 0 until it is measured. Larger frames delay
+  /// the cursor and the next frame; see journal/frame-size-limit.md.
+  [[nodiscard]] PayloadBytes compute_frame_size_limit() const {
+    constexpr Duration kPayloadDuration = 21ms;  // Headers and audio take the rest.
+    const PayloadBytes size{(get_estimate().capacity * kPayloadDuration).count};
+    return size.count > 0 ? std::max(size, kMinKeyframeBudget) : size;
+  }
+
  private:
   PathEstimate path_;
   WireRate copied_capacity_;

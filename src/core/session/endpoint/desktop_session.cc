@@ -98,6 +98,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     SessionStatistics statistics = add_audio_statistics(add_connection_statistics(frames_.get_statistics()));
     statistics.rate_target = rate_target_;
     statistics.frame_rate_target = monitors_.limit_frame_rate(rate_target_, frame_rate_target_);
+    statistics.frame_size_limit = path_.compute_frame_size_limit();
     return statistics;
   }
 

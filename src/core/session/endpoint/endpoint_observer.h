@@ -99,6 +99,7 @@ struct SessionStatistics {
   Duration round_trip{};            // The minimum to the primary gateway.
   PayloadRate rate_target;          // Desktop only.
   FrameRate frame_rate_target = 0;  // Desktop only. 0 is no limit.
+  PayloadBytes frame_size_limit;    // The same.
   std::uint64_t frame_count = 0;    // Submitted by a desktop, or shown by a client.
   PayloadBytes frame_bytes;         // Of those frames.
   EnumArray<LossReason, std::uint64_t> lost_frame_counts;

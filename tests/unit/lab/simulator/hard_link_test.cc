@@ -3,6 +3,7 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "support/simulated_run.h"
 
@@ -38,6 +39,46 @@ TEST(HardLinkTest, MeasuresAndFillsLinkOfTwoPaths) {
     EXPECT_GT(compute_decoded_mbps(run, 4s, 8s), 9.5);
     EXPECT_NEAR(run.read_rows<SendRow>().back().estimate_mbps, 60, 6);
   }
+}
+
+TEST(HardLinkTest, FrameSizeLimitBoundsTheDelayOnASlowLink) {
+  const auto simulate_link = [](bool limits_frame_size) {
+    const SimulatedRun run(fmt::format(R"(
+      duration_s = 12
+      [[groups]]
+      name = 'user'
+      session_count = 1
+      trace = 'traces/window_drag.csv'
+      limits_frame_size = {}
+      link = {{ capacity_mbps = 10 }})",
+                                       limits_frame_size));
+    EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+    const auto summary = nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
+    return std::pair(summary["frame_delay"][0]["p99_ms"].get<double>(), compute_decoded_mbps(run, 2s, 12s));
+  };
+  const auto [unlimited_delay_ms, unlimited_mbps] = simulate_link(false);
+  const auto [delay_ms, mbps] = simulate_link(true);
+  EXPECT_GT(unlimited_delay_ms, 50);
+  EXPECT_LT(delay_ms, 25);
+  EXPECT_GT(mbps, unlimited_mbps * 0.9);
+}
+
+TEST(HardLinkTest, FixedKeyframesReturnAfterADipThroughJitter) {
+  const SimulatedRun run(R"(
+    duration_s = 18
+    events = [{ at_s = 5, action = 'set_link', group = 'users', capacity_mbps = 3 },
+              { at_s = 6, action = 'set_link', group = 'users', capacity_mbps = 300 }]
+    [[groups]]
+    name = 'users'
+    session_count = 6
+    trace = 'traces/window_drag.csv'
+    adaptive = false
+    link = { capacity_mbps = 300, delay_ms = 20, jitter_ms = 20 })");
+  std::set<SessionId> session_ids;
+  for (const OutcomeRow& row : run.read_rows<OutcomeRow>()) {
+    if (row.is_shown && row.time > 16s) session_ids.insert(row.session_id);
+  }
+  EXPECT_EQ(session_ids.size(), 6);
 }
 
 TEST(HardLinkTest, KeepsSendingDecodableFramesBehindLongQueueOfDownload) {
