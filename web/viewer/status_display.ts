@@ -95,6 +95,7 @@ export class StatusDisplay {
           ...(delayMs === undefined ? [] : [`${Math.round(delayMs)} ms delay`]),
           `${Math.round(statistics.roundTripMs)} ms round trip`,
           `${Math.round(lostShare * 100)}% lost`,
+          statistics.isTunnelled ? "WebSocket" : "WebTransport",
         ].join(" · ")
       : "Not connected";
     this.updateStatus();

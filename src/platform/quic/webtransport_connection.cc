@@ -257,7 +257,10 @@ class WebTransportConnection::State {
                                  const std::uint8_t*, std::size_t, void*, void*) {
     State& self = *running_state;
     if (stream_id != kSessionStreamId || self.max_packet_size_ != 0) return 0;
-    self.max_packet_size_ = ngtcp2_conn_get_remote_transport_params(quic)->max_udp_payload_size;
+    constexpr std::size_t kFrameOverhead = 4;  // The type, the length and the quarter stream id.
+    const ngtcp2_transport_params& limits = *ngtcp2_conn_get_remote_transport_params(quic);
+    self.max_packet_size_ =
+        std::min(limits.max_udp_payload_size, limits.max_datagram_frame_size + kQuicOverhead - kFrameOverhead);
     self.unsent_streams_.push_back({stream_id, kConnectResponse});
     return 0;
   }

@@ -1,12 +1,13 @@
 """A live X desktop in the browser, through `vuora cluster` and `vuora-media`."""
 
+import json
 import signal
 import subprocess
 
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.action_builder import ActionBuilder
 
-from lab import PROJECT_ROOT, wait_until
+from lab import PROJECT_ROOT, run_vuora, wait_until
 
 TERMINAL_COLOR = (0x14, 0x21, 0x3D)
 
@@ -24,6 +25,8 @@ def test_user_types_and_points_while_a_gateway_is_killed(browser, tmp_path):
             browser.resize_viewport(800, 360)  # Half the desktop's size, between bars of 80 pixels.
             browser.driver.get((directory / "viewer.url").read_text().strip())
             browser.wait_for_color(TERMINAL_COLOR, 400, 300)
+            command = ["session", "show", 1, "--config", directory / "gateway-0.toml", "--format", "json"]
+            wait_until(lambda: json.loads(run_vuora(*command).stdout).get("transport") == "quic")
 
             pointer = ActionBuilder(browser.driver)
             pointer.pointer_action.move_to_location(180, 120).click()
