@@ -18,12 +18,6 @@ Constant time is a property of BearSSL's source. What a browser's compiler makes
 Viewer input is encoded by the C++ codec too. The formats that only the page reads (cursor, clipboard, audio) have fixed
 layouts, so that JavaScript needs no second codec.
 
-## The seam for WebTransport
-
-`BrowserIo::send_datagram` tunnels everything, as a native client does behind a proxy. WebTransport needs one more method in
-`Transport` for datagrams that are not tunnelled, and one more entry into the core for their arrival. The core's own choice
-between UDP and the tunnel then gives the fallback.
-
 ## What went wrong
 
 - **Colors.** Red (200, 30, 30) was shown as about (215, 45, 30). The stream named its matrix, but Chromium then decoded it as

@@ -41,7 +41,8 @@ The fuzz target ran 1.4 million inputs under ASan and UBSan, with no finding.
 
 ## Measurements
 
-`docs/browser.md` has the table. The three runs, in order:
+These are of commit 260d880, before [WebTransport](webtransport.md). At 2% loss the p99 was 83-89 ms, and the link carried 1.08-1.09
+times the ledger's bytes. The three runs, in order:
 
 | Case | Native | Browser |
 | --- | --- | --- |

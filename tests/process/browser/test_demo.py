@@ -25,7 +25,7 @@ def test_user_types_and_points_while_a_gateway_is_killed(browser, tmp_path):
             browser.resize_viewport(800, 360)  # Half the desktop's size, between bars of 80 pixels.
             browser.driver.get((directory / "viewer.url").read_text().strip())
             browser.wait_for_color(TERMINAL_COLOR, 400, 300)
-            command = ["session", "show", 1, "--config", directory / "gateway-0.toml", "--format", "json"]
+            command = ["status", "--session", 1, "--config", directory / "gateway-0.toml", "--format", "json"]
             wait_until(lambda: json.loads(run_vuora(*command).stdout).get("transport") == "quic")
 
             pointer = ActionBuilder(browser.driver)

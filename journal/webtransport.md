@@ -1,0 +1,79 @@
+# WebTransport in the gateway's workers
+
+## Problem
+
+Over [a WebSocket](browser-websocket.md), a browser got 7 to 13 of 25 Mbps at 2% loss, with a p99 of 83-89 ms against 9 ms.
+The ledger missed 3 to 9% of the link's bytes. WebTransport gives a page datagrams, but inside QUIC, which has its own
+congestion control, timers, packets and connection ids. Each of those conflicts with a part of the gateway.
+
+## Congestion control
+
+A prototype sent 25 Mbps with 300 KB bursts through ngtcp2, at 2% loss and 40 ms:
+
+| Controller | Mbps | p99 of the added delay, ms |
+| --- | --- | --- |
+| CUBIC | 2.9-3.5 | 251 |
+| BBR | 24.3-24.4 | 49-50 |
+| Reno, nominal packet size 65,527 | 24.4 | 80-81 |
+| Reno, nominal packet size 2^24 - 1 | 24.3-24.4 | 0.9-1.3 |
+
+The last has a minimum window of 33 MB. ngtcp2's pacer starts only with a call that the gateway never makes.
+`CongestionControlNeverHoldsADatagram` sends 100 Mbps through 10% loss and an outage, and permits no refused write.
+
+## Wire bytes
+
+Both ends must know a datagram's wire size before it is sealed, and the ledger must equal a capture.
+
+| Option | Verdict |
+| --- | --- |
+| The least overhead (23 bytes, or 26 for Firefox), and ACK frames in packets of their own | The size differs by browser, so the header needs a field. Up to 40 more sends a second, outside the pacer, each with a timer. |
+| A separate ledger column for QUIC's packets | `sent` would not equal a capture. |
+| QUIC's packets in the session's sequence numbers | The client never sees them, and would report them as lost. |
+| **Every packet padded to its datagram plus 40 bytes** | One constant, and ACK frames travel in what would be padding. It costs 1.1% of the rate beside the first option, and 2.8% beside UDP. |
+
+ngtcp2 1.11 cannot pad, so the encryption callback appends the zeros. A session that has got a packet and sent nothing for
+40 ms sends an empty datagram. A worker therefore has no QUIC timer, and sends only inside the scheduler's send call.
+
+What remains is the handshake, and an ACK frame with too many gaps. Those packets have their own counter in the record.
+Counting all of them as `unknown` would have shown drops on every clean connection, so the gateway reads the browser's ACK
+frames while one is unconfirmed. A Retry is remembered in a fixed table, so that the connection's record gets it too.
+A handshake that never leads to an authentic datagram belongs to no session, and is in no record.
+
+## Steering
+
+The kernel selects a worker by bytes 1 to 8 of a packet. A connection id is chosen before the session is known.
+
+| Option | Verdict |
+| --- | --- |
+| A port for each worker | Firewalls that allow only 443 would block it. |
+| A connected socket for each browser | Before Linux 6.13, each packet to the port searches all of them, also a native client's. |
+| New connection ids after the first datagram | ngtcp2 cannot make the peer retire the old one. |
+| **Forward to the owner's inbox** | One lookup and one copy of a small packet. The kernel's arrival time goes with it. |
+
+## Certificates
+
+Chromium's QUIC accepts only public authorities, so neither a company's own nor `vuora cluster` could use the WebSocket's
+certificate. A page can instead name the hash of a self-signed one that is valid for at most 14 days. The gateway sends two
+hashes as the WebSocket's first message, under the outer TLS. That also tells the page that WebTransport is on.
+
+## Admission
+
+The page opens WebTransport only after the handshake inside its WebSocket, so a refused or redirected dial costs no QUIC
+handshake. Every connection gets a Retry. A Retry only under load would save a round trip, but needs a second table of
+connection ids, and ngtcp2 demands one anyway if the two packets of Chromium's ClientHello are out of order.
+
+The HTTP/3 request is not parsed, since it has no authority. A worker holds at most 64 connections without an authentic datagram,
+and 4 for each session. A connection ends if ngtcp2 allocates over 256 KB before its first datagram, or 5 MB later.
+
+## The library: two wrong guesses
+
+The first version used Debian 12's ngtcp2 0.12.1, which needs no download. It streamed, but it always lets the peer clear the bit that tells
+QUIC from native datagrams, and it aborted when an allocation failed. Then the fuzzer made it abort within seconds: a peer
+that changes its address and changes it back reaches an assertion if MTU discovery is off. A NAT can do that by accident.
+
+The second guess was that 1.11 had fixed this. It has the same assertion. So ngtcp2 now sees one constant path, and the session's
+own challenge validates a new address, as for a native client. 1.11 stayed, because its change log has other such fixes, and
+Debian 13 patches it. Its assertions stay enabled.
+
+With the library instrumented too, `quic_frames` then ran 310,000 handshakes with changed frames, and `quic_packet` 5.6 million
+packets, with no finding.
