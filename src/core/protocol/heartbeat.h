@@ -12,6 +12,8 @@
 namespace vuora {
 
 inline constexpr Duration kStandbyHeartbeatInterval = 1s;
+/// A gateway with many sessions assigns its standbys up to this. An end probes them anyway when its primary is late.
+inline constexpr Duration kMaxStandbyHeartbeatInterval = 3s;
 /// Used on a connection while its echo or the primary's is overdue.
 inline constexpr Duration kProbeHeartbeatInterval = 50ms;
 
@@ -24,9 +26,13 @@ inline constexpr Duration kEarlySearchTimeout = 200ms;
   return round_trip > kLongRoundTrip ? 150ms : 250ms;
 }
 
-/// Returns the interval that the gateway has `assigned`, or else the usual one.
+/// These two return the interval that the gateway has `assigned` for that role, or else the usual one.
 [[nodiscard]] constexpr Duration get_primary_heartbeat_interval(Duration round_trip, Duration assigned) {
-  return assigned > 0ns ? std::clamp<Duration>(assigned, 100ms, 500ms) : get_primary_heartbeat_interval(round_trip);
+  return assigned > 0ns && assigned < kStandbyHeartbeatInterval ? std::clamp<Duration>(assigned, 100ms, 500ms)
+                                                                : get_primary_heartbeat_interval(round_trip);
+}
+[[nodiscard]] constexpr Duration get_standby_heartbeat_interval(Duration assigned) {
+  return std::clamp(assigned, kStandbyHeartbeatInterval, kMaxStandbyHeartbeatInterval);
 }
 
 /// Echoes of several gateways that are this late show an overload of the fleet, of its network or of an end's host.

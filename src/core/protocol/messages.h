@@ -345,7 +345,7 @@ struct ClientEcho {
   ServiceCondition condition;
   DeliveryCounts requests;           // Up to the echoed one.
   std::uint32_t probe_count = 0;     // As in LossProbe.
-  ShortDuration heartbeat_interval;  // Unless 0, it replaces get_primary_heartbeat_interval while the screen is static.
+  ShortDuration heartbeat_interval;  // Unless 0, it replaces the usual one of a static screen or a standby.
   std::optional<ComparisonPlan> comparison_plan;
   std::optional<QueueReport> network_queue;  // From another client in the same network.
 };

@@ -400,11 +400,14 @@ class ConnectionSet {
     const bool is_probing_all = is_probing && (is_closing || !has_working_primary || needs_probes(*primary));
     const bool has_overdue_echo = is_probing && find_connection(&Connection::is_overdue) != nullptr;
     for (Connection& connection : *this) {
-      Duration interval = get_primary_heartbeat_interval(connection.get_echoes().get_round_trip(),
-                                                         connection.get_echoes().get_assigned_interval());
+      const Duration assigned_interval = connection.get_echoes().get_assigned_interval();
+      const Duration standby_interval = get_standby_heartbeat_interval(assigned_interval);
+      Duration interval = get_primary_heartbeat_interval(connection.get_echoes().get_round_trip(), assigned_interval);
       if (has_overdue_echo) interval = std::max(kReferenceHeartbeatInterval, paced_interval);
-      if (has_working_primary && &connection != primary) interval = kStandbyHeartbeatInterval;
-      if (is_overloaded) interval = &connection == primary ? kOverloadProbeInterval : kStandbyHeartbeatInterval;
+      if (has_working_primary && &connection != primary) interval = standby_interval;
+      if (is_overloaded && &connection == primary) interval = kOverloadProbeInterval;
+      if (is_overloaded && &connection != primary)
+        interval = has_working_primary ? standby_interval : kStandbyHeartbeatInterval;
       const bool is_probed = is_probing_all || connection.is_overdue() || !connection.get_echoes().has_echoed();
       // Only repeated probes distinguish lost datagrams from a failure. A gateway that answers late needs none.
       const EchoMonitor& echoes = connection.get_echoes();

@@ -79,7 +79,7 @@ std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionU
     first_echo_time_ = std::min(first_echo_time_, now);
     has_independent_echo_ = *update.echoed_desktop_time > first_echo_time_ + kMaxLoneStall;
   }
-  availability_ = update.availability;
+  if (std::exchange(availability_, update.availability) != update.availability) availability_time_ = now;
   std::optional<GatewayRecord> last_checkpoint;
   if (attachment_ && !(update.client && has_connection(update.client->checkpoint.identity.connection_id))) {
     last_checkpoint = attachment_->client.checkpoint;

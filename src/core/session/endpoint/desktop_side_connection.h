@@ -60,6 +60,7 @@ class DesktopSideConnection final : public GatewayConnection, private IngestChan
   /// Returns whether the minimum round trip is the route's, and not the result of one stall.
   [[nodiscard]] bool is_route_measured() const;
   [[nodiscard]] Availability get_availability() const { return availability_; }
+  [[nodiscard]] Duration get_availability_age(Timestamp now) const { return now - availability_time_; }
   [[nodiscard]] bool is_degraded() const { return availability_ == Availability::degraded; }
   /// Returns whether the gateway would accept an activation. A degraded one does, because it may be the only one.
   [[nodiscard]] bool has_session_slot() const;
@@ -143,6 +144,7 @@ class DesktopSideConnection final : public GatewayConnection, private IngestChan
   Timestamp last_frame_time_ = Timestamp::min();
   std::optional<Attachment> attachment_;
   Availability availability_ = Availability::available;
+  Timestamp availability_time_;  // Of its last change.
   std::optional<Timestamp> usable_time_;
   std::optional<LossNotice> static_ticks_;  // Those that the gateway has not been told of.
   Timestamp static_report_time_ = Timestamp::min();

@@ -64,6 +64,7 @@ class GatewayConnection {
   /// Returns what the other end has last reported through this gateway.
   [[nodiscard]] Duration get_peer_lateness() const { return peer_lateness_; }
   void set_peer_lateness(Duration lateness) { peer_lateness_ = lateness; }
+  [[nodiscard]] Duration get_heartbeat_interval() const { return heartbeat_interval_; }
   void set_heartbeat_interval(Duration interval) { heartbeat_interval_ = interval; }
   /// `is_probed` is false for a connection that the end leaves at rest.
   void set_probing(Duration interval, bool is_probed) {
@@ -146,7 +147,6 @@ class GatewayConnection {
 
   [[nodiscard]] bool is_probed() const { return is_probed_; }
   [[nodiscard]] Duration get_probe_interval() const { return probe_interval_; }
-  [[nodiscard]] Duration get_heartbeat_interval() const { return heartbeat_interval_; }
   /// The echo of the heartbeat sent at `send_time` does not measure the clock offset.
   void exclude_clock_sample(Timestamp send_time) { excluded_send_time_ = send_time; }
   [[nodiscard]] bool has_sent_hello() const { return has_sent_hello_; }

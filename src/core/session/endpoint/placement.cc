@@ -17,6 +17,10 @@ constexpr Duration kStandbyDialInterval = 3ms;
 constexpr Duration kMaxStandbyDialSpread = 3s;
 // The keyframes after a failover congest a gateway for less time.
 constexpr Duration kMinCongestionDuration = 1s;
+// A gateway with this many sessions keeps its standbys through a brief degradation, and then loses them gradually.
+constexpr std::uint32_t kMinCostlyStandbyCount = 100;
+constexpr Duration kMinDegradationDuration = kRecoveryDelay + (2 * kHealthWindow);
+constexpr Duration kDegradedStandbyDialSpread = 30s;
 constexpr std::size_t kInitialSearchWidth = 2;
 constexpr std::size_t kUrgentSearchWidth = 4;
 // A gateway's change of availability reaches the others within this time.
@@ -70,20 +74,22 @@ void Placement::record_impairments(Timestamp now) {
   for (const DesktopSideConnection& connection : connections_) {
     if (connection.get_echoes().has_failed() || (connection.is_established() && connection.is_impaired(now)))
       impairment_times_[connection.get_gateway_id()] = now;
-    if (!connection.is_responsive()) continue;
-    if (connection.get_availability() == Availability::congested) {
-      congestion_start_times_.try_emplace(connection.get_gateway_id(), now);
-    } else {
-      congestion_start_times_.erase(connection.get_gateway_id());
-    }
   }
 }
 
 bool Placement::has_lasting_congestion(const DesktopSideConnection& connection, Timestamp now) const {
-  if (!connection.is_responsive()) return false;
-  const auto entry = congestion_start_times_.find(connection.get_gateway_id());
-  return entry != congestion_start_times_.end() &&
-         now - entry->second >= kMinCongestionDuration + from_seconds(to_seconds(kMaxStandbyDialSpread) * dial_order_);
+  return connection.is_responsive() && connection.get_availability() == Availability::congested &&
+         connection.get_availability_age(now) >=
+             kMinCongestionDuration + from_seconds(to_seconds(kMaxStandbyDialSpread) * dial_order_);
+}
+
+bool Placement::may_recover(const DesktopSideConnection& standby, const DesktopSideConnection& primary,
+                            Timestamp now) const {
+  if (standby.get_gateway_health().session_count < kMinCostlyStandbyCount || primary.is_impaired(now) ||
+      primary.get_gateway_health().is_comparing_loss)
+    return false;
+  return standby.get_availability_age(now) <
+         kMinDegradationDuration + from_seconds(to_seconds(kDegradedStandbyDialSpread) * dial_order_);
 }
 
 void Placement::delay_standby(const DesktopSideConnection& primary, Timestamp now) {
@@ -148,8 +154,10 @@ bool Placement::lacks_slot_offer() const {
 std::optional<ReferralNeed> Placement::find_referral_need(const DesktopSideConnection* primary,
                                                           std::optional<MoveCause> cause, bool lacks_candidate,
                                                           bool has_destination, Timestamp now) {
-  // If the standby is impaired too, so may the others be, and the gateways need time to tell each other.
+  // If the standby has just become impaired too, so may the others, and the gateways need time to tell each other.
   const auto is_impaired_standby = [&](const DesktopSideConnection& connection) {
+    if (connection.is_degraded() && connection.get_availability_age(now) > kHealthWindow + kLoadSpreadDuration)
+      return false;
     return &connection != primary && connection.is_responsive() &&
            (connection.is_degraded() || connection.has_stalled(now) || connection.get_reservation().is_refused());
   };
@@ -181,8 +189,10 @@ SearchResult Placement::search_gateways(const SearchPlan& plan, const DesktopSid
     const bool is_congested = !move_cause && primary != nullptr &&
                               primary->get_availability() != Availability::congested &&
                               has_lasting_congestion(connection, now);
+    const bool is_degraded =
+        connection.is_degraded() && (move_cause || primary == nullptr || !may_recover(connection, *primary, now));
     if (is_congested ||
-        (connection.is_responsive() && (connection.is_degraded() || (is_refused && move_cause != MoveCause::drain)))) {
+        (connection.is_responsive() && (is_degraded || (is_refused && move_cause != MoveCause::drain)))) {
       return ++impaired_count >= kMaxImpairedGatewayCount ? Viability::viable : Viability::unsuitable;
     }
     const Viability viability = judge_viability(connection, move_cause, now);

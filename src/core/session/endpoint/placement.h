@@ -55,6 +55,9 @@ class Placement {
   [[nodiscard]] bool was_impaired_since(GatewayId gateway_id, Timestamp time) const;
   /// Returns whether `connection` has been congested for so long that the session should keep another standby.
   [[nodiscard]] bool has_lasting_congestion(const DesktopSideConnection& connection, Timestamp now) const;
+  /// Returns whether the degraded `standby` may recover before the session needs it, which saves two handshakes.
+  [[nodiscard]] bool may_recover(const DesktopSideConnection& standby, const DesktopSideConnection& primary,
+                                 Timestamp now) const;
   void record_impairments(Timestamp now);
   /// Returns the ready connection other than `primary` whose gateway is the best destination of a move for
   /// `move_cause`.
@@ -86,7 +89,6 @@ class Placement {
   std::string primary_zone_;  // Of the last primary.
   double dial_order_;  // From 0 to 1: where this session's dial lies among those of sessions that need one together.
   boost::container::flat_map<GatewayId, Timestamp> impairment_times_;
-  boost::container::flat_map<GatewayId, Timestamp> congestion_start_times_;
   Timestamp rejoin_deadline_ = Timestamp::min();
   Timestamp replacement_dial_time_ = Timestamp::min();
   Duration client_round_trip_{};

@@ -235,6 +235,9 @@ class SessionConnections : public Interface {
   static constexpr Duration kUrgentUpdateInterval = 25ms;
   // At rest, each heartbeat and each echo causes an update anyway. A longer interval would hide own lateness.
   static constexpr Duration kRestUpdateInterval = 250ms;
+  // The static screens of a busy gateway have rarer heartbeats, and then update only with those.
+  static constexpr Duration kMinCoveringHeartbeatInterval = 360ms;
+  static constexpr Duration kHeartbeatJitter = 20ms;
   static constexpr Duration kDeliveryTimeout = 3s;
   // The rest is for the connections' own close and linger timeouts.
   static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
@@ -418,9 +421,14 @@ class SessionConnections : public Interface {
     const bool is_urgent =
         is_probing || is_close_requested() ||
         ((primary_ == nullptr || primary_->is_closing()) && !connections_.get_policy().is_fleet_overloaded(now));
-    const Duration interval =
-        connections_.is_at_rest() && handovers_.is_empty() ? kRestUpdateInterval : kUpdateInterval;
-    update_time_ = now + (is_urgent ? kUrgentUpdateInterval : interval);
+    update_time_ = now + (is_urgent ? kUrgentUpdateInterval : choose_update_interval());
+  }
+
+  [[nodiscard]] Duration choose_update_interval() const {
+    if (primary_ == nullptr || !connections_.is_at_rest() || !handovers_.is_empty()) return kUpdateInterval;
+    const Duration heartbeat_interval = primary_->get_heartbeat_interval();
+    return heartbeat_interval > kMinCoveringHeartbeatInterval ? heartbeat_interval + kHeartbeatJitter
+                                                              : kRestUpdateInterval;
   }
 
   [[nodiscard]] bool is_replaced_client() const {

@@ -81,9 +81,7 @@ void ClientConnection::handle_status(const ClientStatus& status, Timestamp arriv
 
 bool ClientConnection::is_silent(Timestamp now) const {
   const Duration round_trip = echoes_.get_round_trip().to_duration();
-  const Duration interval = record_.identity.epoch == 0
-                                ? kStandbyHeartbeatInterval
-                                : get_primary_heartbeat_interval(round_trip, echoes_.get_assigned_interval());
+  const Duration interval = echoes_.get_heartbeat_interval(record_.identity.epoch != 0);
   return get_silence(now) > interval + round_trip + kClientSilenceMargin + get_tolerance();
 }
 

@@ -34,10 +34,13 @@ class EchoResponder {
   /// Each echo carries `plan`. The first one is sent at once.
   void set_comparison_plan(const std::optional<ComparisonPlan>& plan, Timestamp now);
   void set_idle_plan(const IdlePlan& plan) { idle_plan_ = plan; }
-  /// Returns the longer of the last two heartbeat intervals that the client was assigned, because it may have missed
-  /// one.
-  [[nodiscard]] Duration get_assigned_interval() const {
-    return std::max(echo_.heartbeat_interval.to_duration(), previous_interval_.to_duration());
+  /// Returns the longer of the client's last two heartbeat intervals, because it may have missed an assignment.
+  [[nodiscard]] Duration get_heartbeat_interval(bool is_primary) const {
+    const auto get_interval = [&](ShortDuration assigned) {
+      return is_primary ? get_primary_heartbeat_interval(round_trip_.to_duration(), assigned.to_duration())
+                        : get_standby_heartbeat_interval(assigned.to_duration());
+    };
+    return std::max(get_interval(echo_.heartbeat_interval), get_interval(previous_interval_));
   }
 
   void schedule_echo(Timestamp time) { echo_time_ = std::min(echo_time_, time); }

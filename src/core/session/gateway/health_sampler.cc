@@ -40,6 +40,7 @@ constexpr int kMaxSparseSessionCount = 32;
 /// Heartbeats are all that a static screen costs, so they are as rare as promise 5 permits.
 constexpr Duration kMinStaticDuration = 200ms;
 constexpr Duration kTotalIdleHeartbeatInterval = 1500us;
+constexpr Duration kTotalStandbyHeartbeatInterval = 5ms;
 constexpr Duration kMaxIdleHeartbeatInterval = 470ms;
 constexpr Duration kDistantIdleHeartbeatInterval = 180ms;
 constexpr Duration kTunnelHeartbeatInterval = 100ms;
@@ -157,15 +158,22 @@ void HealthSampler::submit_sample(const SessionPeers& peers, Timestamp now) {
 }
 
 IdlePlan HealthSampler::plan_idle_traffic(const PathStatus& path, Duration round_trip, Timestamp now) const {
-  if (!is_active_) return {};
+  const HealthMonitor& health = core_.get_health();
+  // Probes start, and a verdict reaches the desktop, only with a heartbeat.
+  const bool is_suspect = health.has_stalling_streams() || health.get_comparison_state().is_urgent;
+  if (!is_active_) {
+    const Duration interval =
+        get_standby_heartbeat_interval(kTotalStandbyHeartbeatInterval * health.get_session_count());
+    // A gateway without active sessions tests itself through its standbys.
+    const bool is_tested = is_suspect && health.get_active_count() <= kMaxSparseSessionCount;
+    return {interval > kStandbyHeartbeatInterval && !is_tested ? interval : 0ns};
+  }
   const bool is_static = now >= busy_time_ + kMinStaticDuration;
   // A tunnel's failure takes longer to detect, and TCP hides its losses.
   if (path.route.is_tunnelled) return {is_static ? 0ns : kTunnelHeartbeatInterval};
   if (round_trip > kLongRoundTrip) return {is_static ? kDistantIdleHeartbeatInterval : 0ns};
   if (needs_extra_samples()) return {is_static ? kProbedIdleHeartbeatInterval : 0ns, kIdleClientProbeInterval};
-  const HealthMonitor& health = core_.get_health();
-  // Probes start, and a verdict reaches the desktop, only with a heartbeat.
-  if (health.has_stalling_streams() || health.get_comparison_state().is_urgent) return {};
+  if (is_suspect) return {};
   const Duration interval = std::clamp(kTotalIdleHeartbeatInterval * health.get_active_count(),
                                        get_primary_heartbeat_interval(round_trip), kMaxIdleHeartbeatInterval);
   return {is_static ? interval : 0ns};
