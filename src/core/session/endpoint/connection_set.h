@@ -263,7 +263,7 @@ class ConnectionSet {
     const bool has_predecessor = find_gateway(opened.get_parameters().target)->may_recover(now);
     opened.mark_opened(has_predecessor ? now + kReplacementDelay : now);
     record_result(opened, DialOutcome::opened);
-    policy_.record_handshake(now);
+    policy_.record_handshake(probes_.has_busy_gateway(), now);
   }
 
   /// Finishes `refused`, whose gateway has answered with `refusal`.

@@ -7,8 +7,10 @@ namespace {
 
 // The resets of a fleet that is stopped at once arrive within this time.
 constexpr Duration kResetWindow = 2s;
-// An end that has found a gateway after a restart waits this long for the other one, before it dials a second.
+// An end that has found a gateway after losing all waits this long for the other end, before it dials a second.
 constexpr Duration kMeetingTimeout = 250ms;
+// After the restart of a busy fleet, the other end's handshake waits behind thousands.
+constexpr Duration kBusyRestartMeetingTimeout = 2500ms;
 // In an overload, an end that reaches a gateway dials at this interval, and any other at this multiple of the lateness.
 constexpr Duration kOverloadDialInterval = 30s;
 constexpr int kOverloadDialFactor = 4;
@@ -83,7 +85,9 @@ Timestamp DialPolicy::get_hold_end_time() const {
 }
 
 bool DialPolicy::is_held(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const {
-  if (is_fleet_small() || now >= get_hold_end_time()) return false;
+  if (is_fleet_small()) return false;
+  if (payer != Payer::prepaid && now < meeting_end_time_) return true;
+  if (now >= get_hold_end_time()) return false;
   if (payer != Payer::prepaid || entry.failure_count > 0) return true;
   // An end follows its desktop or a referral also in an overload, if it has too few gateways for a session in trouble.
   return situation_.overload_start_time && situation_.count_reached_gateways() >= 2;
@@ -170,15 +174,20 @@ void DialPolicy::record_busy_gateway(const DialTarget& target, Duration retry_de
   if (situation_.purpose != DialPurpose::standby) budget_.defer_past(retry_time);
 }
 
-void DialPolicy::record_handshake(Timestamp now) {
+void DialPolicy::record_handshake(bool has_busy_gateway, Timestamp now) {
   charge_served(now);
+  // Both ends go down the same ranking. A distant client has no time to wait.
+  if (situation_.purpose == DialPurpose::resume && !situation_.has_prompt_gateway &&
+      situation_.round_trip <= kLongRoundTrip && now >= meeting_end_time_ + kRecoveryDuration) {
+    meeting_end_time_ = now + kMeetingTimeout;
+  }
   if (!std::exchange(is_fleet_restarting_, false)) return;
   for (GatewayRanking::Entry& entry : ranking_.get_entries()) {
     ranking_.clear_failures(entry.target, now);
     entry.consecutive_failure_count = 0;
   }
   recovery_end_time_ = now + kRecoveryDuration;
-  budget_.restart_at(now + kMeetingTimeout);
+  budget_.restart_at(now + (has_busy_gateway ? kBusyRestartMeetingTimeout : kMeetingTimeout));
 }
 
 }  // namespace vuora

@@ -67,7 +67,8 @@ class DialPolicy {
   /// The host of `target` has reset or refused a connection.
   void record_reset(const DialTarget& target, Timestamp now);
   void record_busy_gateway(const DialTarget& target, Duration retry_delay, Timestamp now);
-  void record_handshake(Timestamp now);
+  /// `has_busy_gateway` describes the fleet as the end last knew it.
+  void record_handshake(bool has_busy_gateway, Timestamp now);
 
  private:
   /// Returns the time before which another dial would only add to the fleet's load.
@@ -93,6 +94,7 @@ class DialPolicy {
   bool is_fleet_restarting_ = false;
   Timestamp restart_time_;
   Timestamp recovery_end_time_ = Timestamp::min();
+  Timestamp meeting_end_time_ = Timestamp::min();
   Timestamp answer_time_ = Timestamp::min();
   Timestamp first_dial_time_ = kNever;
   Timestamp dial_time_ = Timestamp::min();  // Of the latest dial of any kind.

@@ -15,12 +15,16 @@ constexpr Duration kStandbyDelaySpread = 500ms;
 // After a gateway's failure, the survivors' sessions replace their standbys at random times, this far apart on average.
 constexpr Duration kStandbyDialInterval = 3ms;
 constexpr Duration kMaxStandbyDialSpread = 3s;
+// On a gateway with more sessions than this, they first leave the CPU time to the resuming ones, and take longer.
+constexpr std::uint32_t kMinCrowdedSessionCount = 500;
+constexpr Duration kCrowdedStandbyDelay = 1500ms;
+constexpr Duration kCrowdedStandbyDialSpread = 8s;
 // The keyframes after a failover congest a gateway for less time.
 constexpr Duration kMinCongestionDuration = 1s;
-// A gateway with this many sessions keeps its standbys through a brief degradation, and then loses them gradually.
+// On a gateway with this many sessions, one that has a standby replaces it only after a while, and at a random time.
 constexpr std::uint32_t kMinCostlyStandbyCount = 100;
-constexpr Duration kMinDegradationDuration = kRecoveryDelay + (2 * kHealthWindow);
-constexpr Duration kDegradedStandbyDialSpread = 30s;
+constexpr Duration kMinStandbyLifetime = kRecoveryDelay + (2 * kHealthWindow);
+constexpr Duration kStandbyLifetimeSpread = 30s;
 constexpr std::size_t kInitialSearchWidth = 2;
 constexpr std::size_t kUrgentSearchWidth = 4;
 // A gateway's change of availability reaches the others within this time.
@@ -79,24 +83,27 @@ void Placement::record_impairments(Timestamp now) {
 
 bool Placement::has_lasting_congestion(const DesktopSideConnection& connection, Timestamp now) const {
   return connection.is_responsive() && connection.get_availability() == Availability::congested &&
-         connection.get_availability_age(now) >=
-             kMinCongestionDuration + from_seconds(to_seconds(kMaxStandbyDialSpread) * dial_order_);
+         connection.get_availability_age(now) >= kMinCongestionDuration + compute_dial_delay(kMaxStandbyDialSpread);
 }
 
 bool Placement::may_recover(const DesktopSideConnection& standby, const DesktopSideConnection& primary,
                             Timestamp now) const {
-  if (standby.get_gateway_health().session_count < kMinCostlyStandbyCount || primary.is_impaired(now) ||
-      primary.get_gateway_health().is_comparing_loss)
-    return false;
-  return standby.get_availability_age(now) <
-         kMinDegradationDuration + from_seconds(to_seconds(kDegradedStandbyDialSpread) * dial_order_);
+  return !primary.is_impaired(now) && !primary.get_gateway_health().is_comparing_loss &&
+         standby.get_availability_age(now) < compute_standby_lifetime(standby.get_gateway_health().session_count);
 }
 
+Duration Placement::compute_standby_lifetime(std::uint32_t session_count) const {
+  return session_count < kMinCostlyStandbyCount ? 0s : kMinStandbyLifetime + compute_dial_delay(kStandbyLifetimeSpread);
+}
+
+Duration Placement::compute_dial_delay(Duration spread) const { return from_seconds(to_seconds(spread) * dial_order_); }
+
 void Placement::delay_standby(const DesktopSideConnection& primary, Timestamp now) {
-  const Duration spread =
-      std::min<Duration>(primary.get_gateway_health().session_count * kStandbyDialInterval, kMaxStandbyDialSpread);
-  if (now >= replacement_dial_time_ + kMaxStandbyDialSpread)
-    replacement_dial_time_ = now + from_seconds(to_seconds(spread) * dial_order_);
+  if (now < replacement_dial_time_ + kMaxStandbyDialSpread) return;
+  const std::uint32_t session_count = std::max(primary.get_gateway_health().session_count, rest_session_count_);
+  replacement_dial_time_ = now + (session_count > kMinCrowdedSessionCount
+                                      ? kCrowdedStandbyDelay + compute_dial_delay(kCrowdedStandbyDialSpread)
+                                      : compute_dial_delay(session_count * kStandbyDialInterval));
 }
 
 Placement::Decision Placement::choose_gateways(const DesktopSideConnection* primary,
@@ -119,6 +126,12 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
   const SearchPlan plan = update_search(move_cause, has_standby, now);
   DesktopSideConnection* top_connection = nullptr;
   const SearchResult result = search_gateways(plan, primary, move_cause, top_connection, now);
+  if (move_cause || primary == nullptr || !has_standby || result.viable_count < plan.required_count) {
+    settle_time_.reset();
+  } else if (!settle_time_) {
+    settle_time_ = now;
+  }
+  if (settle_time_) rest_session_count_ = primary->get_gateway_health().session_count;
   const bool lacks_candidate =
       plan.may_dial && result.has_met_unsuitable && result.viable_count < (move_cause ? 1 : plan.required_count);
   const std::optional<ReferralNeed> need =
@@ -128,7 +141,7 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
 
   if (move_cause && standby != nullptr) {
     activation_time_ = now;
-    standby_dial_time_ = now + kMinStandbyDelay + from_seconds(to_seconds(kStandbyDelaySpread) * dial_order_);
+    standby_dial_time_ = now + kMinStandbyDelay + compute_dial_delay(kStandbyDelaySpread);
     return {.destination = choose_destination(*move_cause, top_connection, *standby, now), .has_standby = true};
   }
   wait_start_time_.reset();
@@ -255,9 +268,12 @@ SearchPlan Placement::update_search(std::optional<MoveCause> move_cause, bool ha
     // A distant client can connect within promise 5's 2 s only if no segment is lost, so it keeps a second standby.
     const std::size_t standby_count = is_client_distant() ? 2 : 1;
     if (move_cause) return {.required_count = standby_count};
+    // A failure changes the ranking again when the gateway's lease ends.
+    const Timestamp upgrade_time =
+        has_standby && settle_time_ ? *settle_time_ + compute_standby_lifetime(rest_session_count_) : Timestamp::min();
     return {.required_count = standby_count,
             .payer = DialPolicy::Payer::optional,
-            .may_dial = now >= std::max(standby_dial_time_, replacement_dial_time_),
+            .may_dial = now >= std::max({standby_dial_time_, replacement_dial_time_, upgrade_time}),
             .avoided_zone = primary_zone_};
   }
   if (!search_start_time_) {

@@ -58,6 +58,10 @@ class Placement {
   /// Returns whether the degraded `standby` may recover before the session needs it, which saves two handshakes.
   [[nodiscard]] bool may_recover(const DesktopSideConnection& standby, const DesktopSideConnection& primary,
                                  Timestamp now) const;
+  /// Returns for how long the session keeps a standby that is degraded or not the best-ranked.
+  [[nodiscard]] Duration compute_standby_lifetime(std::uint32_t session_count) const;
+  /// Returns this session's fixed fraction of `spread`.
+  [[nodiscard]] Duration compute_dial_delay(Duration spread) const;
   void record_impairments(Timestamp now);
   /// Returns the ready connection other than `primary` whose gateway is the best destination of a move for
   /// `move_cause`.
@@ -95,6 +99,8 @@ class Placement {
   Timestamp activation_time_;
   Timestamp search_deadline_ = Timestamp::min();
   Timestamp standby_dial_time_ = Timestamp::min();
+  std::optional<Timestamp> settle_time_;        // Since when the session has had all the gateways that it needs.
+  std::uint32_t rest_session_count_ = 0;        // Of the primary, when that was last so. A restarted gateway has few.
   std::optional<Timestamp> search_start_time_;  // Since when a move has been needed without a standby.
   std::optional<Timestamp> wait_start_time_;    // Since when a move has waited for a better gateway than the standby.
 };
