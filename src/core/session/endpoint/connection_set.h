@@ -68,6 +68,7 @@ class ConnectionSet {
   [[nodiscard]] bool is_fleet_unsteady(Timestamp now) const { return overload_.is_unsteady(now); }
   [[nodiscard]] Duration get_tolerance() const { return overload_.get_tolerance(); }
   [[nodiscard]] GatewayRanking& get_ranking() { return policy_.get_ranking(); }
+  [[nodiscard]] bool has_busy_gateway() const { return probes_.has_busy_gateway(); }
   [[nodiscard]] ProbePacer& get_probes() { return probes_; }
   [[nodiscard]] const DialPolicy& get_policy() const { return policy_; }
 
@@ -398,10 +399,13 @@ class ConnectionSet {
     }
     const bool has_working_primary = primary != nullptr && primary->reaches_peer();
     const bool is_probing_all = is_probing && (is_closing || !has_working_primary || needs_probes(*primary));
+    // Only the standby's echoes show whether the lateness of a primary is the whole fleet's.
+    const bool needs_reference =
+        has_working_primary && !is_overloaded && primary->get_echoes().get_lateness() >= kOverloadLateness / 2;
     const bool has_overdue_echo = is_probing && find_connection(&Connection::is_overdue) != nullptr;
     for (Connection& connection : *this) {
       const Duration assigned_interval = connection.get_echoes().get_assigned_interval();
-      const Duration standby_interval = get_standby_heartbeat_interval(assigned_interval);
+      const Duration standby_interval = get_standby_heartbeat_interval(needs_reference ? 0ns : assigned_interval);
       Duration interval = get_primary_heartbeat_interval(connection.get_echoes().get_round_trip(), assigned_interval);
       if (has_overdue_echo) interval = std::max(kReferenceHeartbeatInterval, paced_interval);
       if (has_working_primary && &connection != primary) interval = standby_interval;

@@ -236,7 +236,6 @@ class SessionConnections : public Interface {
   // At rest, each heartbeat and each echo causes an update anyway. A longer interval would hide own lateness.
   static constexpr Duration kRestUpdateInterval = 250ms;
   // The static screens of a busy gateway have rarer heartbeats, and then update only with those.
-  static constexpr Duration kMinCoveringHeartbeatInterval = 360ms;
   static constexpr Duration kHeartbeatJitter = 20ms;
   static constexpr Duration kDeliveryTimeout = 3s;
   // The rest is for the connections' own close and linger timeouts.
@@ -426,9 +425,8 @@ class SessionConnections : public Interface {
 
   [[nodiscard]] Duration choose_update_interval() const {
     if (primary_ == nullptr || !connections_.is_at_rest() || !handovers_.is_empty()) return kUpdateInterval;
-    const Duration heartbeat_interval = primary_->get_heartbeat_interval();
-    return heartbeat_interval > kMinCoveringHeartbeatInterval ? heartbeat_interval + kHeartbeatJitter
-                                                              : kRestUpdateInterval;
+    if (!connections_.has_busy_gateway()) return kRestUpdateInterval;
+    return std::max(primary_->get_heartbeat_interval() + kHeartbeatJitter, kRestUpdateInterval);
   }
 
   [[nodiscard]] bool is_replaced_client() const {
