@@ -36,3 +36,18 @@ rises only as those end. A forecast that is too high costs little: the flow keep
 - Where 27 fixed encoders already fill the uplink at 9 Mbps each, the storm's start breaks the share in 11 of 24 seeds, by up to 16 points.
   It did in 17 before whole frames. Their own keyframes overload the uplink, and using the measured service there too left 11.
 - Fixed keyframes of 300 KB at a share of 9 Mbps leave a flow with nothing to send just after its login.
+
+## A flow that has nothing to send
+
+Of 550 more random storms, 11 fail, by at most 3 points. In four of the six that I traced, the gateway discards the storm's first keyframe, the encoder's answer is
+small, and the flow then has nothing to send for 40 to 130 ms. The ideal server still holds the discarded bytes. Seed 4022595 of the fault search fails
+in the same way, by one point.
+
+| Storms 5,001 to 5,250 | Fail | Errors over 8% | Mean error, % |
+| --- | --- | --- | --- |
+| As it is | 8 | 17 | 2.69 |
+| A flow that waits for its desktop keeps 80 ms of credit in place of 20 to 40 | 8 | 21 | 3.05 |
+| The same after any discarded frame, and a window's surplus of 42 ms in place of 50 | 9 | 19 | 3.03 |
+
+On the 15 worst storms alone, the credit had looked like a gain, with 7 failures for 11. But what it repays is a surplus in the next window.
+Sending the doomed keyframe to its end would hold the share, with useless bytes and a later picture, and was not built.
