@@ -5,6 +5,7 @@
 
 #include "lab/check/gateway_health.h"
 #include "lab/check/ledger_exemptions.h"
+#include "lab/check/observer_exemptions.h"
 #include "lab/check/pacing_periods.h"
 #include "lab/check/parallel.h"
 #include "lab/check/promise_limits.h"
@@ -410,6 +411,8 @@ ExemptionTable compute_exemptions(const RunRecords& run) {
     add_link_share_exemptions(run.links[session.plan.link_index], list);
     SessionExemptionFinder(run, fleet_outages, session, list).add_exemptions();
     ledger_finder.add_exemptions(session, list);
+    add_observer_exemptions(run, session, group_lists[run.scenario.get_desktop_group_index(session.plan.group_index)],
+                            list);
   });
   for (const SlotShortage& shortage : find_slot_shortages(run)) {
     const bool is_fleet_outage = fleet_outages.compute_overlap(shortage.interval) == shortage.interval.get_length();

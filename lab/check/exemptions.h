@@ -12,7 +12,8 @@ namespace vuora {
 VUORA_ENUM(ExemptionReason, session_starting, session_stopped, cut_off_at_stop, endpoint_fault, encoder_ignores_targets,
            gateway_stalled, resuming, further_fault, no_healthy_gateway, no_free_slot, uplink_changed, cpu_limited,
            link_outage, link_below_promise, link_changed, link_queue_draining, cross_traffic, no_recorded_rate,
-           gateway_killed, host_lost, not_known_read, report_lost, reordered_at_kill);
+           gateway_killed, host_lost, not_known_read, report_lost, reordered_at_kill, keyframe_interval,
+           user_interrupted);
 
 /// A sender can tell a fall in capacity from jitter after this much feedback.
 inline constexpr Duration kCapacityDetectionTime = 100ms;

@@ -209,6 +209,11 @@ void export_states(const ExportContext& context) {
   });
 }
 
+void export_observer_grants(const ExportContext& context) {
+  context.visit_rows<ObserverGrantRow>(
+      [&](const ObserverGrantRow& row) { context.printer.add_row({to_cell(row.time), row.session_id}); });
+}
+
 void export_exemptions(const ExportContext& context) {
   const ExemptionTable table = compute_exemptions(RunRecords(context.run_directory));
   const auto print_list = [&](const Cell& session_id, const ExemptionList& list) {
@@ -261,6 +266,7 @@ constexpr auto kExportDefinitions = std::to_array<ExportDefinition>({
     {"channels", export_reliable_channels, "session_id,direction,stream_id,stage,time_ns,byte_count,corrupt"},
     {"connections", export_connections, "time_ns,session_id,role,gateway,cause,result"},
     {"states", export_states, "time_ns,session_id,role,state,gateway,cause"},
+    {"observer_grants", export_observer_grants, "time_ns,session_id"},
     {"exemptions", export_exemptions, "session_id,gateway,clause,begin_ns,end_ns,reason"},
 });
 

@@ -14,10 +14,11 @@ constexpr double kMinDatagramOverhead = 66 + 1 + 8 + 16;
 
 IntervalSet find_disconnections(const ExemptionList& exemptions, const Attachment& attachment) {
   using enum ExemptionReason;
-  std::vector<Interval> intervals = exemptions
-                                        .find_intervals(Clause::fair_share, attachment.gateway,
-                                                        {resuming, session_stopped, endpoint_fault, link_outage})
-                                        .get_intervals();
+  std::vector<Interval> intervals =
+      exemptions
+          .find_intervals(Clause::fair_share, attachment.gateway,
+                          {resuming, session_stopped, endpoint_fault, link_outage, keyframe_interval})
+          .get_intervals();
   intervals.push_back({-kEndOfTime, attachment.interval.begin});
   intervals.push_back({attachment.interval.end, kEndOfTime});
   return IntervalSet(std::move(intervals));

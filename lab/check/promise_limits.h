@@ -53,4 +53,7 @@ inline constexpr double kMinPictureMbps = 0.5;
 inline constexpr double kMaxPictureLossPercent = 10;
 inline constexpr Duration kMaxCrossTrafficQueue = 200ms;
 
+/// A desktop grants its observers one keyframe in this time.
+inline constexpr Duration kObserverKeyframeInterval = 2s;
+
 }  // namespace vuora::promise

@@ -172,6 +172,11 @@ void check_keyframe_sizes(const CheckContext& context, const SessionRecords& ses
   for (const OutcomeRow& outcome : session.outcomes) {
     if (!outcome.is_shown && outcome.reason == LossReason::keyframe_too_large) too_large = &outcome;
   }
+  // The user's keyframes need not fit an observer's link. `picture_age` judges those that the observer asks for.
+  if (too_large != nullptr && session.plan.observed_session_id) {
+    ++results[Clause::keyframe_size].exempt_count;
+    return;
+  }
   results[Clause::keyframe_size].judge_timed_case(
       too_large == nullptr,
       [&] { return context.rig.explains_interruption(session, {too_large->time, too_large->time}); },

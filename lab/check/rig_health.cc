@@ -95,7 +95,8 @@ IntervalSet RigHealth::find_late_periods(const SessionRecords& session) const {
     if (entry != thread_delays_.end()) std::ranges::copy(entry->second.clip_to(interval), std::back_inserter(periods));
   };
   const Interval lifetime{session.plan.start_time, kEndOfTime};
-  add_thread({ProcessRole::desktop, session.process_index}, lifetime);
+  add_thread({ProcessRole::desktop, run_.sessions[session.plan.get_endpoint_id(Role::desktop)].process_index},
+             lifetime);
   add_thread({ProcessRole::client, session.process_index}, lifetime);
   add_thread(get_relay_thread(session.host_index, session), lifetime);
   Duration previous_frame_time = lifetime.begin;

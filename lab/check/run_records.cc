@@ -71,7 +71,11 @@ void add_applied_event(RunRecords& run, const EventRow& row) {
     case Action::pause_clients:
     case Action::restart_clients:
     case Action::restart_desktops:
-      run.groups[event.group_index.value_or(0)].faults.push_back({&event, interval});
+      for (std::size_t index = 0; index < run.groups.size(); ++index) {
+        const bool is_on_desktops = event.action == Action::restart_desktops;
+        if (event.group_index == (is_on_desktops ? run.scenario.get_desktop_group_index(index) : index))
+          run.groups[index].faults.push_back({&event, interval});
+      }
       break;
     case Action::pause_gateway:
     case Action::partition:
@@ -145,7 +149,8 @@ GroupRecords create_group_records(const Scenario& scenario, std::size_t group_in
     group.max_change_interval = kEndOfTime;
   }
   for (const Event& event : scenario.events) {
-    if (event.group_index == group_index && event.trace) add_trace(group, *event.trace);
+    if (event.group_index == scenario.get_desktop_group_index(group_index) && event.trace)
+      add_trace(group, *event.trace);
   }
   return group;
 }
@@ -350,6 +355,7 @@ RunRecords::RunRecords(const fs::path& run_directory, Shard run_shard)
       [&] { load_session_rows(*this, directory, &SessionRecords::drops, &RelayDropRow::time); },
       [&] { load_session_rows(*this, directory, &SessionRecords::messages); },
       [&] { load_session_rows(*this, directory, &SessionRecords::ledger); },
+      [&] { load_session_rows(*this, directory, &SessionRecords::observer_grants, &ObserverGrantRow::time); },
       [&] { load_gateway_rows(*this, directory); },
   });
   load_placement(*this, directory);

@@ -52,7 +52,8 @@ struct SessionRecords {
   std::vector<LedgerRow> ledger;
   std::vector<TunnelUseRow> tunnel_uses;  // By time.
   std::vector<Attachment> attachments;
-  std::set<GatewayId> wire_gateways;  // Those in `wire`.
+  std::vector<ObserverGrantRow> observer_grants;  // By time.
+  std::set<GatewayId> wire_gateways;              // Those in `wire`.
   /// If the session has several monitors, the same for each: with its own frames, sends and outcomes only.
   std::vector<SessionRecords> monitors;
   std::optional<MonitorId> monitor_id;  // Set in those.

@@ -12,7 +12,7 @@ namespace {
 
 /// Every shard gets all of the other tables.
 using DividedRows = boost::mp11::mp_list<CapturedRow, OutcomeRow, SendRow, WireRow, ArrivalRow, RelayDropRow,
-                                         MessageRow, ChannelRow, UplinkRow>;
+                                         MessageRow, ChannelRow, UplinkRow, ObserverGrantRow>;
 using RoutedRows =
     boost::mp11::mp_push_back<DividedRows, LedgerRow, RigDelayRow, TunnelUseRow, ConnectionRow, StateRow>;
 

@@ -95,12 +95,11 @@ DirectNetwork::DirectNetwork(const Scenario& scenario, DirectConfig config, Endp
   });
 }
 
-void DirectNetwork::add_endpoint(const SessionPlan& session, const EndpointLoop::EndpointFactory& create_endpoint) {
+void DirectNetwork::add_endpoint(const EndpointLoop::EndpointFactory& create_endpoint) {
   ++open_endpoint_count_;
   loop_.add_endpoint(
       [&](EndpointIo& io, Timestamp now) {
-        return std::make_unique<ModelledEndpoint>(*this, dynamic_cast<EndpointDriver&>(io), session.session_id,
-                                                  create_endpoint, now);
+        return std::make_unique<ModelledEndpoint>(*this, dynamic_cast<EndpointDriver&>(io), create_endpoint, now);
       },
       {.opens_datagram_socket = false});
 }

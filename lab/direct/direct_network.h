@@ -41,7 +41,7 @@ class DirectNetwork final : private PacketRouter {
   DirectNetwork(const Scenario& scenario, DirectConfig config, EndpointLoop& loop);
 
   /// Adds an endpoint to the loop, behind the model.
-  void add_endpoint(const SessionPlan& session, const EndpointLoop::EndpointFactory& create_endpoint);
+  void add_endpoint(const EndpointLoop::EndpointFactory& create_endpoint);
 
   // The remaining methods serve the endpoints and their connections.
 

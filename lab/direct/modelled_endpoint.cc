@@ -6,9 +6,9 @@
 
 namespace vuora {
 
-ModelledEndpoint::ModelledEndpoint(DirectNetwork& network, EndpointDriver& driver, SessionId session_id,
+ModelledEndpoint::ModelledEndpoint(DirectNetwork& network, EndpointDriver& driver,
                                    const EndpointLoop::EndpointFactory& create_endpoint, Timestamp now)
-    : network_(network), driver_(driver), session_id_(session_id), endpoint_(create_endpoint(*this, now)) {}
+    : network_(network), driver_(driver), endpoint_(create_endpoint(*this, now)) {}
 
 void ModelledEndpoint::handle_connection_opened(ConnectionHandle handle, const ChannelSecrets& datagram_secrets,
                                                 Timestamp now) {
@@ -86,7 +86,8 @@ void ModelledEndpoint::open_connection(ConnectionHandle handle, const std::strin
     driver_.open_connection(handle, format_address(route.address), token, request);
     return;
   }
-  const PacketHeader header{.peer_role = network_.get_config().role, .gateway = gateway, .session_id = session_id_};
+  const PacketHeader header{
+      .peer_role = network_.get_config().role, .gateway = gateway, .session_id = token.claims.session_id};
   connections_.emplace(handle, std::make_unique<ModelledConnection>(network_, *this, handle, header, token, request));
 }
 

@@ -11,8 +11,8 @@ namespace vuora {
 /// it is the loop. The connections on a route that is not modelled pass through unchanged.
 class ModelledEndpoint final : public Endpoint, private EndpointIo {
  public:
-  ModelledEndpoint(DirectNetwork& network, EndpointDriver& driver, SessionId session_id,
-                   const EndpointLoop::EndpointFactory& create_endpoint, Timestamp now);
+  ModelledEndpoint(DirectNetwork& network, EndpointDriver& driver, const EndpointLoop::EndpointFactory& create_endpoint,
+                   Timestamp now);
 
   void handle_connection_opened(ConnectionHandle handle, const ChannelSecrets& datagram_secrets,
                                 Timestamp now) override;
@@ -53,7 +53,7 @@ class ModelledEndpoint final : public Endpoint, private EndpointIo {
 
   DirectNetwork& network_;
   EndpointDriver& driver_;
-  SessionId session_id_;
+
   boost::container::flat_map<ConnectionHandle, std::unique_ptr<ModelledConnection>> connections_;
   Timestamp linger_end_time_ = kNever;  // Set once the endpoint has closed.
   bool is_finished_ = false;            // A connection behind a partition stays open beyond that.

@@ -31,7 +31,14 @@ struct StateRow {
   [[nodiscard]] std::string_view get_cause() const { return {cause.data(), ::strnlen(cause.data(), cause.size())}; }
 };
 
-static_assert(sizeof(ConnectionRow) == 24 && sizeof(StateRow) == 48,
+/// A desktop has granted a keyframe that only its observers need. Each of them has a row.
+struct ObserverGrantRow {
+  static constexpr std::string_view kTableName = "observer_grants";
+  std::uint32_t session_id = 0;
+  Duration time{};
+};
+
+static_assert(sizeof(ConnectionRow) == 24 && sizeof(StateRow) == 48 && sizeof(ObserverGrantRow) == 16,
               "the size of a stored row changed, so released runs would no longer open");
 
 }  // namespace vuora

@@ -122,7 +122,7 @@ void run_endpoint_node(const EndpointNodeOptions& options) {
       return workload->create_endpoint(session, io, now);
     };
     if (network) {
-      network->add_endpoint(session, create_endpoint);
+      network->add_endpoint(create_endpoint);
     } else {
       loop.add_endpoint(create_endpoint,
                         {.receive_buffer_bytes = scenario.groups[session.group_index].receive_buffer_bytes});

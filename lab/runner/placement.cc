@@ -62,8 +62,10 @@ double estimate_session_load(const Scenario& scenario, std::size_t group_index) 
   const double failover_hz = scenario.cluster.gateway_count > 1 ? kFailoverEventHz : 0;
   const double event_hz =
       (frame_hz * group.monitor_count) + failover_hz + group.cursor_hz + group.input_hz + (2 * group.audio_hz);
-  return (event_hz * to_seconds(kCpuTimePerEvent)) +
-         (kCoresPerGbps * estimate_peak_rate(scenario, group_index).to_mbps() / 1'000);
+  const double load = (event_hz * to_seconds(kCpuTimePerEvent)) +
+                      (kCoresPerGbps * estimate_peak_rate(scenario, group_index).to_mbps() / 1'000);
+  // A desktop also serves its observers, whose own desktop processes are idle.
+  return load * (group.observed_group_index ? 0.5 : 1 + (0.5 * group.observer_count));
 }
 
 /// On a host with spare cores, coalescing wake-ups only adds delay. On a full one it saves a quarter of the rig's CPU
@@ -262,7 +264,7 @@ PayloadRate estimate_peak_rate(const Scenario& scenario, std::size_t group_index
   PayloadRate rate = compute_initial_rate(group);
   PayloadBytes forced_size;
   for (const Event& event : scenario.events) {
-    if (event.group_index != group_index) continue;
+    if (event.group_index != scenario.get_desktop_group_index(group_index)) continue;
     if (event.trace) rate = std::max(rate, compute_mean_rate(*event.trace, event.size_scale));
     forced_size += event.keyframe_size;
   }
@@ -287,7 +289,8 @@ HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_cou
     if (session.link_index == link_hosts.size()) {
       const bool is_heavy = group_rates[session.group_index] > kMaxLightSessionRate;
       const std::optional<std::uint32_t> host_index =
-          find_gateway_host(scenario, session, session_host_count, is_heavy);
+          session.observed_session_id ? placement.session_hosts[*session.observed_session_id]
+                                      : find_gateway_host(scenario, session, session_host_count, is_heavy);
       link_hosts.push_back(host_index ? *host_index : spare_hosts.assign_host(session));
     }
     placement.session_hosts.push_back(link_hosts.at(session.link_index));

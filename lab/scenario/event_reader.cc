@@ -27,6 +27,11 @@ bool takes_gateway(Action action) {
              action) > 0;
 }
 
+bool acts_on_desktops(const Event& event) {
+  return event.action == Action::set_trace || event.action == Action::force_keyframe ||
+         event.action == Action::restart_desktops || event.clock_role == Role::desktop;
+}
+
 /// Returns the gateways of the table's `zone`, or one empty value if it has none.
 std::vector<std::optional<GatewayId>> read_zone_gateways(TomlTable& table, const ClusterSettings& cluster) {
   if (!table.has_key("zone") || !takes_gateway(table.read_enum<Action>("action").value())) return {std::nullopt};
@@ -120,6 +125,9 @@ class EventReader {
         break;
     }
     table.reject_unknown_keys();
+    if (event.group_index && scenario_.groups[*event.group_index].observed_group_index && acts_on_desktops(event)) {
+      table.reject_key("group", "must name the observed group, because observers have no desktops of their own");
+    }
     return event;
   }
 

@@ -8,6 +8,7 @@
 #include "core/protocol/token.h"
 #include "core/session/gateway/gateway_core_config.h"
 #include "lab/scenario/event_reader.h"
+#include "lab/scenario/observer_groups.h"
 
 namespace vuora {
 namespace {
@@ -127,7 +128,7 @@ void validate_group(const TomlTable& table, const Group& group, const Scenario& 
   }
 }
 
-Group read_group(TomlTable& table, const Scenario& scenario, TraceCache& traces) {
+Group read_group(TomlTable& table, const Scenario& scenario, TraceCache& traces, std::vector<Group>& observer_groups) {
   Group group;
   group.name = table.read_string("name").value_or("");
   const std::int64_t max_session_count = kMaxSessionCount - std::ssize(scenario.sessions);
@@ -138,6 +139,9 @@ Group read_group(TomlTable& table, const Scenario& scenario, TraceCache& traces)
   TomlTable link_table = table.read_table("link");
   group.link = read_link_keys(link_table, group.link, traces);
   group.link.queue_size = group.link.capacity * group.link.queue_duration;
+  if (std::optional<Group> observers = read_observer_group(table, group, scenario, traces)) {
+    observer_groups.push_back(std::move(*observers));
+  }
   validate_group(table, group, scenario);
   return group;
 }
@@ -176,7 +180,19 @@ Scenario load_scenario(const std::filesystem::path& path) {
   if (group_tables.empty()) root.reject_key("groups", "is required: add at least one [[groups]] table");
 
   TraceCache traces;
-  for (TomlTable& table : group_tables) add_group(scenario, read_group(table, scenario, traces));
+  std::vector<Group> observer_groups;
+  for (TomlTable& table : group_tables) add_group(scenario, read_group(table, scenario, traces, observer_groups));
+  for (Group& observers : observer_groups) {
+    const TomlTable& table = group_tables[observers.observed_group_index.value()];
+    if (std::ranges::count(scenario.groups, observers.name, &Group::name) > 0) {
+      table.reject_key("observer_count", fmt::format("adds the group {:?}, whose name is taken", observers.name));
+    }
+    if (std::ssize(scenario.sessions) + observers.session_count > kMaxSessionCount) {
+      table.reject_key("observer_count",
+                       fmt::format("brings the scenario over its limit of {} sessions", kMaxSessionCount));
+    }
+    add_observer_group(scenario, std::move(observers));
+  }
   for (std::size_t index = 0; index < account_tables.size(); ++index) {
     if (std::ranges::count(scenario.groups, index, &Group::account_index) > 0) continue;
     account_tables[index].reject_key(

@@ -91,6 +91,9 @@ struct Group {
   int receive_buffer_bytes = 2'000'000;
   Duration clock_offset{};
   LinkSettings link;
+  int observer_count = 0;  // Of each session.
+  /// Set in a group `NAME.observers`, which follows all of the scenario file's groups. Its encoder keys are NAME's.
+  std::optional<std::size_t> observed_group_index;
 };
 
 VUORA_ENUM(Action, set_trace, force_keyframe, set_link, rebind, pause_clients, restart_clients, restart_desktops,
@@ -149,6 +152,13 @@ struct SessionPlan {
   std::size_t link_index = 0;  // Sessions with the same value share one access link.
   Duration start_time{};
   Duration stop_time{};  // When capture stops.
+  std::optional<SessionId> observed_session_id;
+  SessionId first_observer_id = 0;  // Its Group::observer_count observers have consecutive ids.
+
+  /// Returns the session whose endpoint in `role` carries this one: an observer's desktop is its user's.
+  [[nodiscard]] SessionId get_endpoint_id(Role role) const {
+    return role == Role::desktop ? observed_session_id.value_or(session_id) : session_id;
+  }
 };
 
 struct Scenario {
@@ -160,6 +170,11 @@ struct Scenario {
   std::vector<Group> groups;
   std::vector<Event> events;  // In time order, with repeats expanded.
   std::vector<SessionPlan> sessions;
+
+  /// Returns the group whose desktops serve `group_index`.
+  [[nodiscard]] std::size_t get_desktop_group_index(std::size_t group_index) const {
+    return groups[group_index].observed_group_index.value_or(group_index);
+  }
 };
 
 /// Reads a scenario file and its traces. Throws InputError with the file, line, key and valid range.

@@ -32,7 +32,8 @@ DomainPlan::DomainPlan(const Scenario& scenario) {
   for (const SessionPlan& session : scenario.sessions) {
     if (starts_slice(session)) slices_.push_back({{&session, &session}, is_large ? domain_count_++ : 0});
     slices_.back().sessions = {slices_.back().sessions.data(), &session + 1};
-    slice_indexes_.push_back(slices_.size() - 1);
+    slice_indexes_[Role::client].push_back(slices_.size() - 1);
+    slice_indexes_[Role::desktop].push_back(slice_indexes_[Role::client][session.get_endpoint_id(Role::desktop)]);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "lab/link/packet.h"
 #include "lab/scenario/scenario.h"
 
 namespace vuora {
@@ -26,16 +27,19 @@ class DomainPlan {
   [[nodiscard]] std::size_t get_gateway_domain_count() const { return gateway_domain_count_; }
   [[nodiscard]] std::size_t get_gateway_domain(GatewayId gateway) const { return gateway % gateway_domain_count_; }
   [[nodiscard]] const std::vector<SessionSlice>& get_slices() const { return slices_; }
-  [[nodiscard]] std::size_t get_slice_index(SessionId session_id) const { return slice_indexes_[session_id]; }
-  [[nodiscard]] std::size_t get_session_domain(SessionId session_id) const {
-    return slices_[get_slice_index(session_id)].domain_index;
+  /// These two find the desktop or client that a packet is from or for.
+  [[nodiscard]] std::size_t get_slice_index(const PacketHeader& header) const {
+    return slice_indexes_[header.peer_role][header.session_id];
+  }
+  [[nodiscard]] std::size_t get_session_domain(const PacketHeader& header) const {
+    return slices_[get_slice_index(header)].domain_index;
   }
 
  private:
   std::size_t domain_count_ = 1;
   std::size_t gateway_domain_count_ = 1;
   std::vector<SessionSlice> slices_;
-  std::vector<std::uint32_t> slice_indexes_;  // By session.
+  EnumArray<Role, std::vector<std::uint32_t>> slice_indexes_;  // By session.
 };
 
 }  // namespace vuora

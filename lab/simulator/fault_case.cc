@@ -32,6 +32,8 @@ class CaseGenerator : private CaseWriter {
       end_s_ = std::max(end_s_, time_s_);
       if (draw_boolean(0.6)) {
         write_gateway_event();
+      } else if (!observer_groups_.empty() && draw_boolean(0.4)) {
+        write_observer_event();
       } else {
         write_other_event();
       }
@@ -75,6 +77,8 @@ class CaseGenerator : private CaseWriter {
     write_optional_key(0.3, "gateway", draw_gateway());
     write_optional_key(0.2, "start_s", draw_log_uniform(0.1, 1.5));
     write_optional_key(0.1, "stop_s", draw_log_uniform(2.5, 3.7));
+    if (is_observer_seed(get_seed()) && (index == 0 || draw_boolean(0.5)))
+      write_observers(name, session_count, mean_mbps);
     write_optional_key(0.5, "cursor_hz", draw_choice({10, 60}));
     write_optional_key(0.5, "input_hz", draw_choice({5, 30}));
     write_optional_key(0.2, "audio_hz", 50);
@@ -85,6 +89,32 @@ class CaseGenerator : private CaseWriter {
       write_optional_key(0.3, "max_mbps", draw_log_uniform(1, 100));
     }
     write_link(session_count);
+  }
+
+  /// An observer's link is drawn apart from its user's, so it is often slower than the stream.
+  void write_observers(const std::string& group_name, int session_count, double mean_mbps) {
+    const int observer_count = session_count * write_key("observer_count", draw_choice({1, 1, 2, 4}));
+    observer_groups_.push_back(group_name + ".observers");
+    session_count_ += observer_count;
+    total_weight_ += observer_count;
+    offered_mbps_ += observer_count * mean_mbps;
+    write_optional_key(0.3, "observer_start_s", draw_log_uniform(1.5, 1.9));
+    write_optional_key(0.1, "observer_stop_s", 2.5);
+    write_key("observer_link.capacity_mbps", draw_log_uniform(kMinLinkMbps, 200));
+    write_optional_key(0.5, "observer_link.delay_ms", draw_log_uniform(1, 60));
+    write_optional_key(0.4, "observer_link.loss_percent", draw_log_uniform(0.2, kMaxLossPercent));
+    write_optional_key(0.05, "observer_link.block_udp", true);
+  }
+
+  void write_observer_event() {
+    const Action action = begin_event(
+        time_s_, draw_choice({Action::set_link, Action::rebind, Action::pause_clients, Action::restart_clients}));
+    write_key("group", observer_groups_[draw_integer(0, static_cast<int>(observer_groups_.size()) - 1)]);
+    if (action == Action::set_link) {
+      write_key("capacity_mbps", draw_log_uniform(kMinLinkMbps, 200));
+    } else if (action != Action::rebind) {
+      write_duration(5);
+    }
   }
 
   void write_static_monitor(int group_index) {
@@ -216,6 +246,7 @@ class CaseGenerator : private CaseWriter {
   std::vector<GatewayState> gateways_;
   std::vector<LinkLimits> links_;    // By group.
   std::vector<int> monitor_counts_;  // The same.
+  std::vector<std::string> observer_groups_;
   bool has_services_ = false;
   int group_count_ = 0;
   int session_count_ = 0;
@@ -230,6 +261,7 @@ class CaseGenerator : private CaseWriter {
 
 FaultCase draw_fault_case(std::uint64_t seed) {
   if (seed >= kFirstAccountSeed && seed < kFirstAccountSeed + kAccountSeedCount) return draw_account_case(seed);
+  if (is_observer_seed(seed)) return CaseGenerator(seed).generate_case();
   if (is_monitor_seed(seed)) return seed % 2 == 0 ? CaseGenerator(seed).generate_case() : draw_bottleneck_case(seed);
   if (seed >= kFirstFleetSeed) return draw_fleet_case(seed);
   return seed >= kFirstBottleneckSeed ? draw_bottleneck_case(seed) : CaseGenerator(seed).generate_case();

@@ -24,6 +24,14 @@ inline constexpr std::uint64_t kMonitorSeedCount = 1'000'000'000'000;
   return seed - kFirstMonitorSeed < kMonitorSeedCount;
 }
 
+/// This many seeds from here on draw as wide seeds do, and add observers with their own links and faults.
+inline constexpr std::uint64_t kFirstObserverSeed = 970'000'000'000'000;
+inline constexpr std::uint64_t kObserverSeedCount = 1'000'000'000'000;
+
+[[nodiscard]] constexpr bool is_observer_seed(std::uint64_t seed) {
+  return seed - kFirstObserverSeed < kObserverSeedCount;
+}
+
 inline constexpr std::string_view kFaultCaseScenarioName = "scenario.toml";
 
 /// A small random fleet, load, set of links and sequence of faults, within the conditions of the five promises.

@@ -43,7 +43,7 @@ std::span<const PacketExchange::Packet> PacketExchange::collect_packets(std::siz
 }
 
 std::pair<std::size_t, std::size_t> PacketExchange::find_domains(const PacketHeader& header) const {
-  std::pair domains{plan_.get_gateway_domain(header.gateway), plan_.get_session_domain(header.session_id)};
+  std::pair domains{plan_.get_gateway_domain(header.gateway), plan_.get_session_domain(header)};
   if (header.direction == Direction::to_gateway) std::swap(domains.first, domains.second);
   return domains;
 }

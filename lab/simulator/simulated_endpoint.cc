@@ -11,7 +11,7 @@ SimulatedEndpoint::SimulatedEndpoint(SimulatedProcess& process, Workload& worklo
     : process_(process),
       network_(process.get_context().network),
       role_(role),
-      session_id_(session.session_id),
+
       timer_(process.get_context().clock, [this] { handle_timer(); }),
       spin_detector_(get_enum_name(role), session.session_id),
       endpoint_(workload.create_endpoint(session, *this, process.get_local_time())) {
@@ -70,8 +70,8 @@ void SimulatedEndpoint::open_connection(ConnectionHandle connection_handle, cons
       .direction = Direction::to_gateway,
       .peer_role = role_,
       .gateway = static_cast<GatewayId>(std::stoul(address)),
-      .session_id = session_id_,
-      .flow_id = network_.allocate_flow_id(process_.get_context().scenario.sessions[session_id_])};
+      .session_id = token.claims.session_id,
+      .flow_id = network_.allocate_flow_id(process_.get_context().scenario.sessions[token.claims.session_id])};
   connections_.push_back(
       {.connection_handle = connection_handle, .header = header, .hello = {format_token(token), request}});
   network_.open_stream(header);

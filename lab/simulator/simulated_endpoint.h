@@ -47,7 +47,7 @@ class SimulatedEndpoint final : private EndpointIo {
   SimulatedProcess& process_;
   VirtualNetwork& network_;
   Role role_;
-  SessionId session_id_;
+
   std::vector<Connection> connections_;
   VirtualTimer timer_;
   SpinDetector spin_detector_;

@@ -59,7 +59,8 @@ SimulatedProcess::UdpSocketInfo SimulatedGroup::find_udp_socket(const PacketHead
 
 void SimulatedGroup::handle_packet(const ReceivedPacket& packet) {
   if (workload_) {
-    endpoints_[packet.header.session_id - sessions_.front().session_id].handle_packet(packet);
+    const SessionId session_id = get_context().scenario.sessions[packet.header.session_id].get_endpoint_id(role_);
+    endpoints_[session_id - sessions_.front().session_id].handle_packet(packet);
   } else {
     get_context().network.drop_packet(packet.header, packet.bytes);
   }

@@ -115,7 +115,7 @@ class Simulation {
   SimulatedProcess& get_destination(const PacketHeader& header) {
     if (header.direction == Direction::to_gateway) return fleet_.gateways[header.gateway];
     auto& processes = header.peer_role == Role::desktop ? fleet_.desktops : fleet_.clients;
-    return processes[plan_.get_slice_index(header.session_id)];
+    return processes[plan_.get_slice_index(header)];
   }
 
   void wait_for_endpoints(const std::deque<SimulatedGroup>& processes, Role role) {

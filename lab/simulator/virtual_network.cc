@@ -104,7 +104,7 @@ std::size_t VirtualNetwork::get_unsent_size(const PacketHeader& header) const {
 }
 
 bool VirtualNetwork::is_stream_writable(const PacketHeader& header) const {
-  const Network& session_links = exchange_.get_links(exchange_.get_plan().get_session_domain(header.session_id));
+  const Network& session_links = exchange_.get_links(exchange_.get_plan().get_session_domain(header));
   return !session_links.is_stream_full(header) && get_unsent_size(header) == 0;
 }
 

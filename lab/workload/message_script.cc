@@ -25,7 +25,7 @@ MessageScript::MessageScript(const Scenario& scenario, const SessionPlan& sessio
     add_channel(MessageChannel::cursor, group.cursor_hz, kEventSize);
     add_channel(MessageChannel::audio_down, group.audio_hz, kAudioSize);
     add_channel(MessageChannel::cursor_shape, group.cursor_shape_hz, kEventSize);
-  } else {
+  } else if (!session.observed_session_id) {
     add_channel(MessageChannel::input, group.input_hz, kEventSize);
     add_channel(MessageChannel::audio_up, group.audio_hz, kAudioSize);
     add_channel(MessageChannel::camera, group.camera_rate > PayloadRate{} ? kCameraHz : 0, kEventSize);
@@ -57,10 +57,12 @@ std::optional<MessageScript::Message> MessageScript::poll_message(Duration time)
   return std::nullopt;
 }
 
+std::int64_t MessageScript::read_index(ByteView payload) {
+  return payload.size() >= kEventSize ? boost::endian::load_little_s64(payload.data()) : -1;
+}
+
 void MessageScript::record_arrival(MessageChannel channel, ByteView payload, Duration time) {
-  // No message has index -1, so the checker reports a truncated payload as a message that was never sent.
-  const std::int64_t index = payload.size() >= kEventSize ? boost::endian::load_little_s64(payload.data()) : -1;
-  record_stage(channel, MessageStage::received, index, time, payload.size());
+  record_stage(channel, MessageStage::received, read_index(payload), time, payload.size());
 }
 
 void MessageScript::record_stage(MessageChannel channel, MessageStage stage, std::int64_t index, Duration time,

@@ -34,6 +34,8 @@ class MessageScript {
   /// Returns a message that is due at `time`, and records it as sent.
   [[nodiscard]] std::optional<Message> poll_message(Duration time);
 
+  /// No message has index -1, so the checker reports a truncated payload as a message that was never sent.
+  [[nodiscard]] static std::int64_t read_index(ByteView payload);
   void record_arrival(MessageChannel channel, ByteView payload, Duration time);
   void record_stage(MessageChannel channel, MessageStage stage, std::int64_t index, Duration time,
                     std::size_t size = 0);

@@ -91,6 +91,10 @@ class ScriptedClient final : public ScriptedEndpoint, private ClientObserver {
     get_messages().record_arrival(MessageChannel::audio_down, frame.payload, get_scenario_time());
   }
 
+  void handle_user_audio(const AudioFrame& frame, Timestamp /*now*/) override {
+    get_messages().record_arrival(MessageChannel::audio_up, frame.payload, get_scenario_time());
+  }
+
   void handle_session_event(const SessionEvent& event, Timestamp /*now*/) override {
     record_state(event);
     if (event.state != SessionState::active) return;

@@ -16,21 +16,31 @@ std::uint8_t encode_deferral(Duration deferral) {
 class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
  public:
   ScriptedDesktop(const SessionScript& script, std::unique_ptr<FrameSource> source, EndpointIo& io,
-                  TableWriter<CapturedRow>& captured_writer, TableWriter<MessageRow>& message_writer)
+                  TableWriter<CapturedRow>& captured_writer, TableWriter<MessageRow>& message_writer,
+                  ObserverRecorder observers)
       : ScriptedEndpoint(script, message_writer),
         source_(std::move(source)),
         io_(io),
         writer_(captured_writer),
+        observers_(std::move(observers)),
         last_encoded_indexes_(script.get_group().monitor_count) {}
 
  private:
   Endpoint& create_session(EndpointConfig config, Timestamp protocol_time) override {
-    desktop_ = create_desktop_session(std::move(config), source_->get_capabilities(), io_, *this, protocol_time);
+    if (observers_.has_observers()) {
+      ObserverOptions options = observers_.create_options(
+          [this](Timestamp time) { return convert_protocol_time(time); }, [this] { return get_scenario_time(); });
+      desktop_ =
+          create_observed_desktop(config, source_->get_capabilities(), std::move(options), io_, *this, protocol_time);
+    } else {
+      desktop_ = create_desktop_session(config, source_->get_capabilities(), io_, *this, protocol_time);
+    }
     desktop_->set_open_monitors(create_monitor_mask(last_encoded_indexes_.size()));
     return *desktop_;
   }
 
   void send_message(const MessageScript::Message& message, Timestamp protocol_time) override {
+    observers_.record_message(message.channel, message.index, get_scenario_time());
     if (message.channel == MessageChannel::cursor) {
       desktop_->send_cursor(message.payload, protocol_time);
     } else if (message.channel == MessageChannel::cursor_shape) {
@@ -55,17 +65,19 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
     FrameIndex& last_encoded_index = last_encoded_indexes_[frame.monitor_id];
     const auto reference_index = static_cast<std::int64_t>(frame.reference_index.value_or(last_encoded_index));
     // The row comes first, so that a kill cannot leave a shown frame that was never captured.
-    writer_.append_row({.session_id = get_session_id(),
-                        .size_bytes = static_cast<std::uint32_t>(frame.payload.size()),
-                        .frame_index = static_cast<std::int64_t>(index),
-                        .capture_time = tick,
-                        .reference_index = frame.is_keyframe ? -1 : reference_index,
-                        .checksum = frame.payload.empty() ? 0 : compute_checksum(frame.payload),
-                        .target_mbps = static_cast<float>(frame.rate_target.to_mbps()),
-                        .is_keyframe = frame.is_keyframe,
-                        .is_skipped = frame.is_skipped,
-                        .deferral = encode_deferral(frame.deferral),
-                        .monitor_id = frame.monitor_id});
+    const CapturedRow row{.session_id = get_session_id(),
+                          .size_bytes = static_cast<std::uint32_t>(frame.payload.size()),
+                          .frame_index = static_cast<std::int64_t>(index),
+                          .capture_time = tick,
+                          .reference_index = frame.is_keyframe ? -1 : reference_index,
+                          .checksum = frame.payload.empty() ? 0 : compute_checksum(frame.payload),
+                          .target_mbps = static_cast<float>(frame.rate_target.to_mbps()),
+                          .is_keyframe = frame.is_keyframe,
+                          .is_skipped = frame.is_skipped,
+                          .deferral = encode_deferral(frame.deferral),
+                          .monitor_id = frame.monitor_id};
+    writer_.append_row(row);
+    observers_.record_frame(row);
     if (!frame.payload.empty()) last_encoded_index = index;
     desktop_->submit_frame({.payload = frame.payload,
                             .capture_time = protocol_capture_time,
@@ -90,6 +102,7 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
 
   void handle_audio(const AudioFrame& frame, Timestamp /*now*/) override {
     get_messages().record_arrival(MessageChannel::audio_up, frame.payload, get_scenario_time());
+    observers_.record_message(MessageChannel::audio_up, MessageScript::read_index(frame.payload), get_scenario_time());
   }
 
   void handle_camera_frame(const FrameOutcome& outcome, Timestamp /*now*/) override {
@@ -114,6 +127,7 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
   std::unique_ptr<FrameSource> source_;
   EndpointIo& io_;
   TableWriter<CapturedRow>& writer_;
+  ObserverRecorder observers_;
   std::vector<FrameIndex> last_encoded_indexes_;  // By monitor.
   std::unique_ptr<DesktopSession> desktop_;
 };
@@ -122,8 +136,9 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
 
 std::unique_ptr<Endpoint> create_scripted_desktop(const SessionScript& script, std::unique_ptr<FrameSource> source,
                                                   EndpointIo& io, TableWriter<CapturedRow>& captured_writer,
-                                                  TableWriter<MessageRow>& message_writer) {
-  return std::make_unique<ScriptedDesktop>(script, std::move(source), io, captured_writer, message_writer);
+                                                  TableWriter<MessageRow>& message_writer, ObserverRecorder observers) {
+  return std::make_unique<ScriptedDesktop>(script, std::move(source), io, captured_writer, message_writer,
+                                           std::move(observers));
 }
 
 }  // namespace vuora

@@ -55,7 +55,7 @@ void ScriptedEndpoint::handle_timeout(Timestamp now) {
     EndpointConfig config = script_.create_endpoint_config(now);
     config.read_clock_slew = [this] { return clock_.get_slew(now_); };
     config.record_dial = [this](const DialRecord& dial) {
-      script_.record_dial(dial, clock_.to_driver_time(dial.dial_time) - start_time_);
+      script_.record_dial(dial, convert_protocol_time(dial.dial_time));
     };
     session_ = &create_session(std::move(config), protocol_time);
     session_->handle_timeout(protocol_time);

@@ -35,6 +35,9 @@ class ScriptedEndpoint : public Endpoint {
 
   /// Returns the scenario time of the driver's current call.
   [[nodiscard]] Duration get_scenario_time() const { return now_ - start_time_; }
+  [[nodiscard]] Duration convert_protocol_time(Timestamp time) const {
+    return clock_.to_driver_time(time) - start_time_;
+  }
   [[nodiscard]] std::uint32_t get_session_id() const { return static_cast<std::uint32_t>(script_.plan.session_id); }
   [[nodiscard]] MessageScript& get_messages() { return messages_; }
   [[nodiscard]] ChannelScript& get_channel_script() { return channel_script_; }

@@ -49,7 +49,9 @@ Timestamp SessionScript::get_join_time() const {
 }
 
 Timestamp SessionScript::get_close_time() const {
-  return config.start_time + plan.stop_time + (config.role == Role::desktop ? kDesktopCloseDelay : kClientCloseDelay);
+  const bool leaves_early = plan.stop_time < scenario.sessions[plan.get_endpoint_id(Role::desktop)].stop_time;
+  return config.start_time + plan.stop_time +
+         (config.role == Role::desktop || leaves_early ? kDesktopCloseDelay : kClientCloseDelay);
 }
 
 ProtocolClock SessionScript::create_clock() const {
@@ -68,12 +70,14 @@ ProtocolClock SessionScript::create_clock() const {
 Token SessionScript::create_token(Timestamp now) const {
   const Group& group = get_group();
   const WallTime issue_time = config.start_wall_time + (now - config.start_time);
-  return issue_token(config.cluster_key, {.session_id = plan.session_id,
-                                          .account = group.account,
-                                          .role = config.role,
-                                          .weight = group.weight,
-                                          .issue_time = issue_time,
-                                          .expiry_time = issue_time + kTokenLifetime});
+  TokenClaims claims{.session_id = plan.session_id,
+                     .account = group.account,
+                     .role = config.role,
+                     .weight = group.weight,
+                     .issue_time = issue_time,
+                     .expiry_time = issue_time + kTokenLifetime};
+  if (plan.observed_session_id) claims.observer = {*plan.observed_session_id, parse_permissions("watch,listen")};
+  return issue_token(config.cluster_key, claims);
 }
 
 EndpointConfig SessionScript::create_endpoint_config(Timestamp now) const {
@@ -83,6 +87,7 @@ EndpointConfig SessionScript::create_endpoint_config(Timestamp now) const {
       .preferred_gateway = get_group().gateway,
       .next_frame_index = resume_point.next_frame_index,
       .seed = derive_seed(get_enum_name(config.role), {scenario.seed, plan.session_id, config.restart_count})};
+  if (plan.observed_session_id && resume_point.next_frame_index == 0) endpoint.next_frame_index.reset();
   if (const std::optional<GatewayId> seed_gateway = scenario.cluster.seed_gateway) {
     const GatewayAddresses seed = std::exchange(endpoint.gateways, {}).at(*seed_gateway);
     endpoint.seed_addresses = {config.role == Role::desktop ? seed.desktop_address : seed.client_address};

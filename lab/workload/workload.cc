@@ -8,6 +8,7 @@
 #include "lab/records/frame_file.h"
 #include "lab/records/run_directory.h"
 #include "lab/workload/clip_player.h"
+#include "lab/workload/idle_endpoint.h"
 #include "lab/workload/monitor_encoders.h"
 #include "lab/workload/scripted_client.h"
 #include "lab/workload/scripted_desktop.h"
@@ -64,8 +65,15 @@ class DesktopWorkload final : public Workload {
       : state_(scenario, std::move(config)), payloads_(scenario.seed) {}
 
   std::unique_ptr<Endpoint> create_endpoint(const SessionPlan& session, EndpointIo& io, Timestamp /*now*/) override {
-    return create_scripted_desktop(state_.create_script(session), create_frame_source(session), io, state_.frame_writer,
-                                   state_.message_writer);
+    const SessionScript script = state_.create_script(session);
+    // The observed session's desktop serves an observer, but each client process has a desktop process.
+    if (session.observed_session_id) return std::make_unique<IdleEndpoint>(script.get_close_time());
+    std::vector<SessionScript> observers;
+    while (std::ssize(observers) < script.get_group().observer_count) {
+      observers.push_back(state_.create_script(state_.scenario.sessions[session.first_observer_id + observers.size()]));
+    }
+    return create_scripted_desktop(script, create_frame_source(session), io, state_.frame_writer, state_.message_writer,
+                                   {std::move(observers), {state_.frame_writer, state_.message_writer, grant_writer_}});
   }
 
  private:
@@ -79,6 +87,7 @@ class DesktopWorkload final : public Workload {
   }
 
   ProcessState<CapturedRow> state_;
+  TableWriter<ObserverGrantRow> grant_writer_{state_.config.run_directory, state_.config.get_part_name()};
   PayloadGenerator payloads_;
   std::map<std::filesystem::path, Clip> clips_;
 };

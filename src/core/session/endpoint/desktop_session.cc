@@ -85,8 +85,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   [[nodiscard]] std::optional<CloseReason> get_close_reason() const override { return find_close_reason(); }
 
   [[nodiscard]] ClientPresence get_client_presence() const override {
-    if (epochs_.get_client() && epochs_.get_client()->has_ended) return ClientPresence::ended;
-    return can_seal() ? ClientPresence::present : ClientPresence::absent;
+    if (can_seal()) return ClientPresence::present;
+    return epochs_.get_client() && epochs_.get_client()->has_ended ? ClientPresence::ended : ClientPresence::absent;
   }
 
   void announce_input_ownership(bool has_input, Timestamp now) override {
@@ -223,8 +223,11 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     // A running session may not probe faster than its link, so without an estimate it resumes at the rate of promise 5.
     const bool is_running = epoch_ > 1 || activation.cause == MoveCause::desktop_restarted;
     if (is_running && activation.path.capacity == WireRate{}) activation.path.capacity = kSlowestResumeRate;
+    // An observer that has a position when its flow starts got it from an earlier desktop.
+    const bool continues_observer = get_token().claims.observer && activation.cause == MoveCause::session_start &&
+                                    connection.get_attachment().value().client.next_frame_index;
     frames_.start_epoch(connection, activation, epochs_.get_client().value().start_time,
-                        epochs_.get_interruption_reason());
+                        continues_observer ? LossReason::desktop_restarted : epochs_.get_interruption_reason());
     if (const std::uint64_t client_id = epochs_.get_client().value().id; client_id != activated_client_id_) {
       defer_final_outcomes(true, frames_.get_client_next_index().value());
       activated_client_id_ = client_id;

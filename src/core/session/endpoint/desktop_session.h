@@ -43,7 +43,7 @@ struct EncodedFrame {
   MonitorId monitor_id = 0;
 };
 
-/// `present`: content is sent to it. `ended`: it has closed its session.
+/// `present`: content is sent to it. `ended`: it is absent, and has closed its session.
 VUORA_ENUM(ClientPresence, absent, present, ended);
 
 /// The owner of a session: it numbers the frames, chooses the gateway and raises the epoch.

@@ -14,10 +14,6 @@
 namespace vuora {
 namespace {
 
-/// An observer that has had no gateway for longer than a failover takes has left, and another may take its position.
-constexpr Duration kObserverLeaveTimeout = 3s;
-/// Until then, one that returns gets the true reason for each frame that it has missed.
-constexpr Duration kObserverFlowTimeout = 60s;
 /// Includes the flows that are closing.
 constexpr std::size_t kMaxObserverFlowCount = 4 * kMaxObserverCount;
 
@@ -70,9 +66,9 @@ class DesktopFanOut final : public ObservedDesktop, private DesktopObserver, pri
       if (now >= flow.get_session().get_next_timeout()) flow.get_session().handle_timeout(now);
     }
     update_flows(now);
-    for (const KeyframeGrant& grant : keyframes_.poll_grants(rate_target_, monitors_, now)) {
-      application_.handle_keyframe_grant(grant, now);
-    }
+    const std::vector<KeyframeGrant> grants = keyframes_.poll_grants(rate_target_, monitors_, now);
+    if (!grants.empty()) options_.record_grants();
+    for (const KeyframeGrant& grant : grants) application_.handle_keyframe_grant(grant, now);
   }
 
   void close_session(Timestamp now) override {
@@ -218,14 +214,14 @@ class DesktopFanOut final : public ObservedDesktop, private DesktopObserver, pri
       DesktopSession& session = flow.get_session();
       if (flow.poll_absence(now) && flow.has_permission(Permission::watch))
         keyframes_.expect_request(flow.get_id(), now);
-      const bool has_ended = session.get_client_presence() == ClientPresence::ended;
+
       if (close_reason == CloseReason::session_closed) {
         session.close_session(now);
-      } else if (close_reason || has_ended || flow.get_absence_time() <= now - kObserverFlowTimeout) {
+      } else if (close_reason || flow.has_expired(now)) {
         // After an end or a revocation, the gateways tell the observer that reason.
         abandon_flow(flow, now);
       }
-      if (session.is_closing() || flow.get_absence_time() <= now - kObserverLeaveTimeout) announce_departure(flow, now);
+      if (session.is_closing() || flow.has_left(now)) announce_departure(flow, now);
     }
     flows_.remove_if([this](const ObserverFlow& flow) {
       if (!flow.get_session().is_closed()) return false;
@@ -241,7 +237,7 @@ class DesktopFanOut final : public ObservedDesktop, private DesktopObserver, pri
     for (ObserverFlow& flow : flows_) {
       if (flow.get_session().is_closing()) continue;
       ++open_count;
-      if (flow.get_absence_time() <= now - kObserverLeaveTimeout) departed = &flow;
+      if (flow.has_left(now)) departed = &flow;
     }
     if (flows_.size() >= kMaxObserverFlowCount || (open_count >= kMaxObserverCount && departed == nullptr))
       return false;

@@ -23,6 +23,8 @@ struct ObserverOptions {
   std::function<void(SessionId observer_id, const AudioFrame&, Timestamp now)> handle_audio =
       [](SessionId, const AudioFrame&, Timestamp) {};
   PayloadBytes min_keyframe_budget = kDefaultMinObserverKeyframeBudget;
+  /// Called before the encoder gets grants that only observers need.
+  std::function<void()> record_grants = [] {};
   /// As EndpointConfig::record_dial and EndpointObserver::handle_session_event, for the observers' sessions.
   std::function<void(SessionId observer_id, const DialRecord&)> record_dial = [](SessionId, const DialRecord&) {};
   std::function<void(SessionId observer_id, const SessionEvent&)> record_event = [](SessionId, const SessionEvent&) {};

@@ -3,6 +3,13 @@
 #include <utility>
 
 namespace vuora {
+namespace {
+
+constexpr Duration kObserverLeaveTimeout = 3s;
+/// Until then, an observer that returns gets the true reason for each frame that it has missed.
+constexpr Duration kObserverFlowTimeout = 60s;
+
+}  // namespace
 
 ObserverFlow::ObserverFlow(const EndpointConfig& config, const ObserverOptions& options, EndpointIo& io,
                            std::uint32_t tag, Owner& owner, Timestamp now)
@@ -20,6 +27,16 @@ void ObserverFlow::announce_state(bool is_present, bool has_input, Timestamp now
   has_input_ = has_input;
   session_->announce_input_ownership(has_input, now);
   options_.handle_change({get_id(), claims_.observer.value(), is_present, has_input}, now);
+}
+
+bool ObserverFlow::has_left(Timestamp now) const {
+  return session_->get_client_presence() == ClientPresence::ended || absence_time_ <= now - kObserverLeaveTimeout;
+}
+
+bool ObserverFlow::has_expired(Timestamp now) const {
+  // A client that is still closing causes invitations, which must not start another flow.
+  const bool has_ended = session_->get_client_presence() == ClientPresence::ended;
+  return absence_time_ <= now - (has_ended ? kMaxCloseDuration : kObserverFlowTimeout);
 }
 
 bool ObserverFlow::poll_absence(Timestamp now) {

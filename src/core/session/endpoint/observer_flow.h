@@ -33,8 +33,10 @@ class ObserverFlow final : private DesktopObserver {
   [[nodiscard]] bool is_announced() const { return is_announced_; }
   /// Tells the application, if either value has changed.
   void announce_state(bool is_present, bool has_input, Timestamp now);
-  /// Returns since when the observer has got no content, or kNever if it does.
-  [[nodiscard]] Timestamp get_absence_time() const { return absence_time_; }
+  /// Returns whether the observer has closed, or has got no content for longer than a failover takes.
+  [[nodiscard]] bool has_left(Timestamp now) const;
+  /// Returns whether it has left so long ago that the flow is of no more use.
+  [[nodiscard]] bool has_expired(Timestamp now) const;
   /// Returns true if the absence has just begun.
   bool poll_absence(Timestamp now);
   /// Closes without ending the session for its observer, which may return or find another desktop.
@@ -80,7 +82,7 @@ class ObserverFlow final : private DesktopObserver {
   TokenClaims claims_;
   bool is_announced_ = false;
   bool has_input_ = false;
-  Timestamp absence_time_;
+  Timestamp absence_time_;  // Since when it has got no content; kNever if it does.
   TaggedEndpointIo io_;
   std::unique_ptr<DesktopSession> session_;
 };

@@ -39,10 +39,29 @@ TEST_F(ScenarioTest, PlansJoinsAndSharedLinks) {
   const Scenario scenario = load_text(
       "start_s = 1\nramp_s = 2\nstop_s = 8\nlink.sessions_per_link = 3\n"
       "[[groups]]\nname = 'b'\nsession_count = 1\ntrace = 'frames.csv'\n");
-  using testing::FieldsAre;
-  EXPECT_THAT(scenario.sessions, testing::ElementsAre(FieldsAre(0, 0, 0, 1s, 8s), FieldsAre(1, 0, 0, 1500ms, 8s),
-                                                      FieldsAre(2, 0, 0, 2s, 8s), FieldsAre(3, 0, 1, 2500ms, 8s),
-                                                      FieldsAre(4, 1, 2, 0s, 10s)));
+  const auto match_plan = [](auto... fields) { return testing::FieldsAre(fields..., testing::_, testing::_); };
+  EXPECT_THAT(scenario.sessions, testing::ElementsAre(match_plan(0, 0, 0, 1s, 8s), match_plan(1, 0, 0, 1500ms, 8s),
+                                                      match_plan(2, 0, 0, 2s, 8s), match_plan(3, 0, 1, 2500ms, 8s),
+                                                      match_plan(4, 1, 2, 0s, 10s)));
+}
+
+TEST_F(ScenarioTest, AppendsObserversAsGroupWithOverlaidLink) {
+  const Scenario scenario = load_text(
+      "ramp_s = 2\nlink.delay_ms = 7\nobserver_count = 2\nobserver_link.capacity_mbps = 3\nobserver_start_s = 4\n"
+      "[[groups]]\nname = 'b'\nsession_count = 1\ntrace = 'frames.csv'\n");
+  ASSERT_EQ(scenario.groups.size(), 3);
+  const Group& observers = scenario.groups[2];
+  EXPECT_EQ(observers.name, "a.observers");
+  EXPECT_EQ(observers.link.capacity.to_mbps(), 3);
+  EXPECT_EQ(observers.link.delay, 7ms);
+  ASSERT_EQ(scenario.sessions.size(), 4 + 1 + 8);
+  EXPECT_EQ(scenario.sessions.back().observed_session_id, 3);
+  EXPECT_EQ(scenario.sessions.back().start_time, 5500ms);
+  EXPECT_THROW(load_text("observer_count = 5\n"), InputError);
+  EXPECT_THROW(load_text("observer_count = 1\nobserver_start_s = 4\nobserver_stop_s = 4\n"), InputError);
+  EXPECT_THROW(load_text("observer_count = 1\n[[events]]\nat_s = 1\naction = 'restart_desktops'\nduration_s = 1\n"
+                         "group = 'a.observers'\n"),
+               InputError);
 }
 
 TEST_F(ScenarioTest, AccumulatesLinkChangesInTimeOrderAndKeepsQueueSize) {

@@ -83,6 +83,8 @@ INSTANTIATE_TEST_SUITE_P(Account, FaultSeedTest,
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Monitors, FaultSeedTest, testing::Range(kFirstMonitorSeed, kFirstMonitorSeed + 20),
                          testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Observers, FaultSeedTest, testing::Range(kFirstObserverSeed, kFirstObserverSeed + 40),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Regression, FaultSeedTest, testing::ValuesIn(read_regression_seeds()),
                          testing::PrintToStringParamName());
 
