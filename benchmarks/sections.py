@@ -144,6 +144,8 @@ COMMAND_SECTIONS = {
     "membership": "scripts/setup --no-build test && benchmarks/membership.py --repeat-count $RUN_COUNT",
     "fleet_faults": "scripts/setup --no-build test && benchmarks/fleet_faults/fleet_faults.py",
     "fleet_simulated": "benchmarks/fleet_simulations.py",
+    "floor_simulated": "benchmarks/floor.py --command 'simulate --threads 8'",
+    "floor": "benchmarks/floor.py --command run --run-count $RUN_COUNT",
     "commands": "scripts/setup --no-build test && benchmarks/command_times.py --run-count $RUN_COUNT",
     "cpu_shortage": "for run in $(seq $RUN_COUNT); do benchmarks/cpu_shortage.py; done",
     "frame_cost": "benchmarks/frame_cost.py && benchmarks/frame_cost.py --trace call_center",
