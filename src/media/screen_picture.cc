@@ -5,6 +5,7 @@
 #include <libyuv/convert_from_argb.h>
 
 #include <cstring>
+#include <tuple>
 
 #include "core/base/error.h"
 
@@ -15,6 +16,12 @@ int count_blocks(int pixel_count) { return (pixel_count + ScreenPicture::kBlockS
 
 std::uint8_t* get_plane_row(const AVFrame& picture, int plane, int row) {
   return picture.data[plane] + (std::ptrdiff_t{row} * picture.linesize[plane]);
+}
+
+int get_chroma_shift(const AVFrame& picture) {
+  if (picture.format == AV_PIX_FMT_YUV444P || picture.format == AV_PIX_FMT_YUVJ444P) return 0;
+  if (picture.format == AV_PIX_FMT_YUV420P || picture.format == AV_PIX_FMT_YUVJ420P) return 1;
+  throw InputError("the stream's pixel format must be yuv420p or yuv444p");
 }
 
 const libyuv::YuvConstants* select_color_matrix(const AVFrame& picture) {
@@ -56,7 +63,7 @@ void ScreenPicture::update_area(const PixelRectangle& area, const ScreenImage& i
 void ScreenPicture::copy_stripe(const PixelRectangle& area) {
   const auto blocks = changed_blocks_.begin() + (area.y / kBlockSide * column_count_ + (area.x / kBlockSide));
   for (int plane = 0; plane < 3; ++plane) {
-    const int shift = plane > 0 && picture_->format == AV_PIX_FMT_YUV420P ? 1 : 0;
+    const int shift = plane > 0 ? get_chroma_shift(*picture_) : 0;
     const int width = area.width >> shift;
     const int block_width = kBlockSide >> shift;
     for (int row = 0; row < area.height >> shift; ++row) {
@@ -72,14 +79,33 @@ void ScreenPicture::copy_stripe(const PixelRectangle& area) {
   }
 }
 
-void convert_to_pixels(const AVFrame& picture, std::uint8_t* pixels, int row_size) {
-  const bool is_444 = picture.format == AV_PIX_FMT_YUV444P || picture.format == AV_PIX_FMT_YUVJ444P;
-  if (!is_444 && picture.format != AV_PIX_FMT_YUV420P && picture.format != AV_PIX_FMT_YUVJ420P) {
-    throw InputError("the stream's pixel format must be yuv420p or yuv444p");
-  }
-  const auto convert = is_444 ? libyuv::I444ToARGBMatrix : libyuv::I420ToARGBMatrix;
-  convert(picture.data[0], picture.linesize[0], picture.data[1], picture.linesize[1], picture.data[2],
-          picture.linesize[2], pixels, row_size, select_color_matrix(picture), picture.width, picture.height);
+PixelRectangle find_changed_rows(const AVFrame& picture, const AVFrame* previous) {
+  const auto get_format = [](const AVFrame& frame) {
+    return std::tuple(frame.width, frame.height, frame.format, frame.colorspace, frame.color_range);
+  };
+  const int chroma_shift = get_chroma_shift(picture);
+  if (previous == nullptr || get_format(*previous) != get_format(picture)) return {0, 0, picture.width, picture.height};
+  const auto is_row_equal = [&](int row) {
+    return std::ranges::all_of(std::array{0, 1, 2}, [&](int plane) {
+      const int shift = plane > 0 ? chroma_shift : 0;
+      return std::memcmp(get_plane_row(picture, plane, row >> shift), get_plane_row(*previous, plane, row >> shift),
+                         AV_CEIL_RSHIFT(picture.width, shift)) == 0;
+    });
+  };
+  int top = 0;
+  int bottom = picture.height;
+  while (top < bottom && is_row_equal(top)) ++top;
+  if (top == bottom) return {};
+  while (is_row_equal(bottom - 1)) --bottom;
+  return {0, top & ~1, picture.width, bottom - (top & ~1)};
+}
+
+void convert_to_pixels(const AVFrame& picture, const PixelRectangle& rows, std::uint8_t* pixels, int row_size) {
+  const int shift = get_chroma_shift(picture);
+  const auto convert = shift == 0 ? libyuv::I444ToARGBMatrix : libyuv::I420ToARGBMatrix;
+  convert(get_plane_row(picture, 0, rows.y), picture.linesize[0], get_plane_row(picture, 1, rows.y >> shift),
+          picture.linesize[1], get_plane_row(picture, 2, rows.y >> shift), picture.linesize[2], pixels, row_size,
+          select_color_matrix(picture), rows.width, rows.height);
 }
 
 }  // namespace vuora

@@ -40,7 +40,11 @@ class ScreenPicture {
   std::vector<bool> changed_blocks_;
 };
 
-/// Writes BGRX pixels. Throws InputError unless `picture` is 8-bit 4:2:0 or 4:4:4.
-void convert_to_pixels(const AVFrame& picture, std::uint8_t* pixels, int row_size);
+/// These two throw InputError unless `picture` is 8-bit 4:2:0 or 4:4:4.
+/// Returns the rows from the first to the last that differs from `previous`, which may be null. They start at an even
+/// one.
+[[nodiscard]] PixelRectangle find_changed_rows(const AVFrame& picture, const AVFrame* previous);
+/// Writes such rows as BGRX pixels.
+void convert_to_pixels(const AVFrame& picture, const PixelRectangle& rows, std::uint8_t* pixels, int row_size);
 
 }  // namespace vuora

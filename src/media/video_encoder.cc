@@ -15,6 +15,8 @@ constexpr Duration kRateBufferDuration = 100ms;
 /// x264 fills its buffer by frames at this rate, whatever their true times.
 constexpr int kNominalFrameRate = 60;
 constexpr float kConstantRateFactor = 20;
+/// A frame of skipped macroblocks is smaller, also at 4K. At the lowest rates it would count as limited.
+constexpr std::int64_t kMaxEmptyFrameBitCount = 2'400;
 /// Each thread encodes a slice, and more slices cost bytes.
 constexpr int kRowsPerThread = 240;
 /// x264 skips an unchanged macroblock if its quantizer is no lower than in the previous picture.
@@ -74,10 +76,11 @@ EncodedPicture VideoEncoder::encode_picture(const AVFrame& picture, const Pictur
     if (unit.i_type != NAL_SEI) payload_.insert(payload_.end(), unit.p_payload, unit.p_payload + unit.i_payload);
   }
   const std::int64_t nominal_bit_count = std::clamp(request.max_bit_rate, kMinBitRate, kMaxBitRate) / kNominalFrameRate;
-  return {
-      .payload = payload_,
-      .is_keyframe = is_keyframe,
-      .is_rate_limited = is_keyframe || std::ssize(payload_) * 8 > std::min(earned_bit_count, nominal_bit_count) / 2};
+  return {.payload = payload_,
+          .is_keyframe = is_keyframe,
+          .is_rate_limited =
+              is_keyframe || std::ssize(payload_) * 8 >
+                                 std::max(std::min(earned_bit_count, nominal_bit_count) / 2, kMaxEmptyFrameBitCount)};
 }
 
 /// No frame exceeds the buffer. After each frame, x264 adds one nominal frame's part of the maximum rate to it, so that

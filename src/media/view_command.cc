@@ -97,7 +97,7 @@ class DisplayViewer {
     const auto frame_rate = monitor.queue.record_decode_duration(get_session_time() - now);
     if (picture && frame->is_shown) monitor.newest_picture = std::move(picture);
     if (monitor.newest_picture && (monitor.queue.is_empty() || now - monitor.present_time >= kBusyPresentInterval)) {
-      screen_.show_picture(id, *std::exchange(monitor.newest_picture, nullptr));
+      screen_.show_picture(id, std::exchange(monitor.newest_picture, nullptr));
       monitor.present_time = now;
     }
     if (!frame_rate) return;

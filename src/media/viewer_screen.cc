@@ -98,18 +98,22 @@ void ViewerScreen::set_layout(const MonitorLayout& layout) {
   update_remote_cursor();
 }
 
-void ViewerScreen::show_picture(std::uint32_t monitor_id, const AVFrame& picture) {
+void ViewerScreen::show_picture(std::uint32_t monitor_id, AvPointer<AVFrame> picture) {
   if (monitor_id >= windows_.size()) return;
   ViewerWindow& window = windows_[monitor_id];
   const bool is_user_resizing = has_requested_layout_ || layout_request_time_ != kNever;
-  const bool has_new_size = window.set_picture(picture);
+  const bool has_new_size = window.set_picture(std::move(picture));
   if (!arranged_windows_[monitor_id] || (has_new_size && !is_user_resizing)) {
     arranged_windows_.set(monitor_id);
     const PixelRectangle& area = layout_.monitors[monitor_id];
     window.fit_to_picture(windows_.size() > 1 ? SDL_Point{area.x, area.y}
                                               : SDL_Point{SDL_WINDOWPOS_CENTERED, SDL_WINDOWPOS_CENTERED});
+    window.draw_picture();
+  } else if (has_new_size) {
+    window.draw_picture();
+  } else {
+    window.draw_changes();
   }
-  window.draw_picture();
 }
 
 void ViewerScreen::set_status(const std::string& status) {

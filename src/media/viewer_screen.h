@@ -29,7 +29,7 @@ class ViewerScreen {
 
   void set_layout(const MonitorLayout& layout);
   /// Ignores a monitor that the layout lacks.
-  void show_picture(std::uint32_t monitor_id, const AVFrame& picture);
+  void show_picture(std::uint32_t monitor_id, AvPointer<AVFrame> picture);
   /// The titles end with `status`, unless it is empty.
   void set_status(const std::string& status);
   void set_cursor_shape(CursorImage shape);

@@ -42,7 +42,8 @@ std::optional<std::string> ViewerWindow::find_x_display() const {
   return DisplayString(system.info.x11.display);
 }
 
-bool ViewerWindow::set_picture(const AVFrame& picture) {
+bool ViewerWindow::set_picture(AvPointer<AVFrame> new_picture) {
+  const AVFrame& picture = *new_picture;
   const bool has_new_size = picture.width != texture_size_.x || picture.height != texture_size_.y;
   if (has_new_size) {
     SDL_DestroyTexture(texture_);
@@ -52,11 +53,16 @@ bool ViewerWindow::set_picture(const AVFrame& picture) {
     texture_size_ = {picture.width, picture.height};
     SDL_RenderSetLogicalSize(renderer_, picture.width, picture.height);  // Also scales pointer events.
   }
-  void* pixels = nullptr;
-  int row_size = 0;
-  check_sdl_call(SDL_LockTexture(texture_, nullptr, &pixels, &row_size) == 0, "update the texture");
-  convert_to_pixels(picture, static_cast<std::uint8_t*>(pixels), row_size);
-  SDL_UnlockTexture(texture_);
+  const PixelRectangle rows = find_changed_rows(picture, picture_.get());
+  changed_area_ = {rows.x, rows.y, rows.width, rows.height};
+  if (!rows.is_empty()) {
+    void* pixels = nullptr;
+    int row_size = 0;
+    check_sdl_call(SDL_LockTexture(texture_, &changed_area_, &pixels, &row_size) == 0, "update the texture");
+    convert_to_pixels(picture, rows, static_cast<std::uint8_t*>(pixels), row_size);
+    SDL_UnlockTexture(texture_);
+  }
+  picture_ = std::move(new_picture);
   return has_new_size;
 }
 
@@ -75,9 +81,27 @@ void ViewerWindow::set_remote_cursor(const CursorImage& shape, const CursorPosit
   cursor_area_ = {position.x - shape.hotspot_x, position.y - shape.hotspot_y, shape.width, shape.height};
 }
 
-void ViewerWindow::draw_picture() {
+bool ViewerWindow::is_scaled() const {
   const MonitorSize size = get_size();
-  if (size.width != texture_size_.x || size.height != texture_size_.y) SDL_RenderClear(renderer_);
+  return size.width != texture_size_.x || size.height != texture_size_.y;
+}
+
+void ViewerWindow::draw_changes() {
+  if (SDL_RectEmpty(&changed_area_) == SDL_TRUE) return;
+  SDL_RendererInfo renderer{};
+  SDL_GetRendererInfo(renderer_, &renderer);
+  if ((renderer.flags & SDL_RENDERER_SOFTWARE) == 0 || is_scaled() || cursor_texture_ != nullptr) {
+    draw_picture();
+    return;
+  }
+  // Without a GPU, each copy of the whole window takes milliseconds.
+  SDL_RenderCopy(renderer_, texture_, &changed_area_, &changed_area_);
+  SDL_RenderFlush(renderer_);
+  SDL_UpdateWindowSurfaceRects(window_, &changed_area_, 1);
+}
+
+void ViewerWindow::draw_picture() {
+  if (is_scaled()) SDL_RenderClear(renderer_);
   if (texture_ != nullptr) SDL_RenderCopy(renderer_, texture_, nullptr, nullptr);
   if (cursor_texture_ != nullptr) SDL_RenderCopy(renderer_, cursor_texture_, nullptr, &cursor_area_);
   SDL_RenderPresent(renderer_);

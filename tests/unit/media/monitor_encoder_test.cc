@@ -54,8 +54,8 @@ class MonitorEncoderTest : public testing::Test {
   /// Returns the mean error of the decoded colors' components.
   [[nodiscard]] double measure_error(const PixelRectangle& area) const {
     std::vector<std::uint32_t> pixels(std::size_t{kMonitor.width} * kMonitor.height);
-    convert_to_pixels(*decoded_, reinterpret_cast<std::uint8_t*>(pixels.data()),
-                      kMonitor.width * ScreenImage::kPixelSize);
+    convert_to_pixels(*decoded_, {0, 0, kMonitor.width, kMonitor.height},
+                      reinterpret_cast<std::uint8_t*>(pixels.data()), kMonitor.width * ScreenImage::kPixelSize);
     double sum = 0;
     for (int y = area.y; y < area.y + area.height; ++y) {
       for (int x = area.x; x < area.x + area.width; ++x) {
@@ -138,6 +138,18 @@ TEST_F(MonitorEncoderTest, KeepsThinColoredLinesOnlyWithFullChroma) {
   };
   EXPECT_GT(measure_format(AV_PIX_FMT_YUV420P), 50);
   EXPECT_LT(measure_format(AV_PIX_FMT_YUV444P), 5);
+}
+
+TEST(ScreenPictureTest, FindsRowsWhoseLumaOrChromaHasChanged) {
+  const ScreenPicture previous(64, 64, AV_PIX_FMT_YUV420P);
+  const ScreenPicture current(64, 64, AV_PIX_FMT_YUV420P);
+  const AVFrame& picture = current.get_picture();
+  EXPECT_TRUE(find_changed_rows(picture, &previous.get_picture()).is_empty());
+  picture.data[0][(11 * picture.linesize[0]) + 63] = 1;
+  EXPECT_EQ(find_changed_rows(picture, &previous.get_picture()), (PixelRectangle{0, 10, 64, 2}));
+  picture.data[2][(20 * picture.linesize[2]) + 31] = 1;
+  EXPECT_EQ(find_changed_rows(picture, &previous.get_picture()), (PixelRectangle{0, 10, 64, 32}));
+  EXPECT_EQ(find_changed_rows(picture, nullptr), (PixelRectangle{0, 0, 64, 64}));
 }
 
 TEST_F(MonitorEncoderTest, BusyMonitorGetsTheRateThatAnotherLeaves) {
