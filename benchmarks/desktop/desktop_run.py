@@ -117,12 +117,21 @@ def measure_run(system: str, case: DesktopCase, link: LoopbackLink, video_path: 
     # The video's window has taken the keyboard.
     start_x_program(desktop_display, "xdotool", "search", "--class", "xterm", "windowfocus", "--sync").wait()
     groups = {"desktop_cpu_%": desktop_processes, "viewer_cpu_%": [viewer]}
-    figures = measure_cpu_percent(groups, IDLE_DURATION_S) | probe.measure_keystrokes(KEY_COUNT)
+    phases = {
+        "watching_mbps": lambda: measure_cpu_percent(groups, IDLE_DURATION_S),
+        "typing_mbps": lambda: probe.measure_keystrokes(KEY_COUNT),
+    }
+    figures = {}
+    for rate_name, measure_phase in phases.items():
+        start_time, initial_byte_count = time.monotonic(), link.count_downstream_bytes() if case.plays_video else 0
+        figures |= measure_phase()
+        if case.plays_video:
+            figures[rate_name] = (
+                (link.count_downstream_bytes() - initial_byte_count) * 8e-6 / (time.monotonic() - start_time)
+            )
     if case.plays_video:
-        initial_byte_count = link.count_downstream_bytes()
         corner = (VIDEO_ORIGIN[0] + 16, VIDEO_ORIGIN[1] + 16)
         figures["video_fps"] = probe.measure_frame_rate(corner, FRAME_RATE_DURATION_S)
-        figures["mbps"] = (link.count_downstream_bytes() - initial_byte_count) * 8e-6 / FRAME_RATE_DURATION_S
     print(json.dumps(figures))
 
 

@@ -83,7 +83,8 @@ static void stream_noise(vuora_session* session, x264_t* encoder, x264_picture_t
       for (int index = 0; index < WIDTH * HEIGHT * 3 / 2; ++index) picture->img.plane[0][index] = 96 + rand() % 64;
       const int kbps = (int)target_kbps;
       const unsigned budget = atomic_exchange(&byte_budget, 0);
-      /* With a buffer of 100 ms, no frame occupies the link for longer. */
+      /* With a buffer of 100 ms, no frame occupies the link for longer. For a shorter delay at a lower quality, use
+       * vuora_get_frame_size_limit. */
       vuora_frame frame = budget > 0 ? encode_keyframe(encoder, picture, kbps, budget)
                                      : encode_picture(encoder, picture, kbps, kbps / 10);
       frame.capture_time_ns = capture_time_ns;

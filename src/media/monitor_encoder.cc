@@ -6,7 +6,8 @@ namespace vuora {
 namespace {
 
 /// Longer than the frame interval of a film, whose next picture would replace what was refined.
-constexpr Duration kRefinementInterval = 50ms;
+constexpr Duration kRefinementDelay = 50ms;
+constexpr Duration kRefinementInterval = 25ms;
 /// Refinement continues this long after the last frame that the rate has limited. It also refills the encoder's buffer.
 constexpr Duration kRefinementDuration = 300ms;
 /// A change of at most one in this many macroblocks, such as a typed character, is sent without waiting for refinement.
@@ -35,23 +36,23 @@ void MonitorEncoder::update_picture(const ScreenImage& image) {
   picture_.update_area(std::exchange(damage_, {}), image);
 }
 
-std::optional<EncodedPicture> MonitorEncoder::encode_picture(Timestamp now, std::int64_t max_bit_rate,
-                                                             std::optional<std::size_t> keyframe_budget) {
+bool MonitorEncoder::needs_frame(Timestamp now) const {
+  return now >= refinement_time_ || std::ranges::count(picture_.get_changed_blocks(), true) > 0;
+}
+
+EncodedPicture MonitorEncoder::encode_picture(PictureRequest request) {
+  const Timestamp now = request.capture_time;
   const std::vector<bool>& blocks = picture_.get_changed_blocks();
-  const std::ptrdiff_t changed_count = std::ranges::count(blocks, true);
-  if (changed_count == 0 && !keyframe_budget && now < refinement_time_) return std::nullopt;
-  const bool is_small_change = changed_count > 0 && changed_count * kSmallChangeDivisor <= std::ssize(blocks);
-  const bool refines_picture = !is_small_change || now >= refinement_time_;
-  const EncodedPicture frame = encoder_.encode_picture(picture_.get_picture(), {.capture_time = now,
-                                                                                .max_bit_rate = max_bit_rate,
-                                                                                .keyframe_budget = keyframe_budget,
-                                                                                .changed_blocks = &blocks,
-                                                                                .refines_picture = refines_picture});
+  const bool is_large_change = std::ranges::count(blocks, true) * kSmallChangeDivisor > std::ssize(blocks);
+  request.changed_blocks = &blocks;
+  request.refines_picture = is_large_change || now >= refinement_time_;
+  const EncodedPicture frame = encoder_.encode_picture(picture_.get_picture(), request);
   picture_.clear_changes();
   recent_frames_.push_back({now, frame.payload.size()});
   if (frame.is_rate_limited) refinement_end_time_ = now + kRefinementDuration;
-  if (refines_picture || refinement_time_ == kNever) {
-    refinement_time_ = now < refinement_end_time_ ? now + kRefinementInterval : kNever;
+  if (request.refines_picture || refinement_time_ == kNever) {
+    refinement_time_ =
+        now >= refinement_end_time_ ? kNever : now + (is_large_change ? kRefinementDelay : kRefinementInterval);
   }
   return frame;
 }

@@ -18,11 +18,11 @@ class MonitorEncoder {
   [[nodiscard]] PixelRectangle get_capture_area() const;
   void update_picture(const ScreenImage& image);
 
-  /// Returns when encode_picture has a frame although the monitor does not change.
+  /// Returns when a frame is needed although the monitor does not change.
   [[nodiscard]] Timestamp get_refinement_time() const { return refinement_time_; }
-  /// Returns nothing if no frame is needed.
-  [[nodiscard]] std::optional<EncodedPicture> encode_picture(Timestamp now, std::int64_t max_bit_rate,
-                                                             std::optional<std::size_t> keyframe_budget);
+  [[nodiscard]] bool needs_frame(Timestamp now) const;
+  /// Sets the request's members about macroblocks itself.
+  [[nodiscard]] EncodedPicture encode_picture(PictureRequest request);
   /// Returns the bits per second of the recent frames.
   [[nodiscard]] std::int64_t measure_bit_rate(Timestamp now);
 

@@ -83,15 +83,25 @@ class DisplaySender {
         monitor.update_picture(*image);
         has_captured = true;
       }
+      const std::optional<std::size_t> budget = session_->take_grant(id);
+      if (!monitor.needs_frame(capture_time) && !budget) continue;
       const std::int64_t bit_rate =
           compute_monitor_bit_rate(monitors_, id, session_->get_target_bit_rate(), capture_time);
-      if (const auto frame = monitor.encode_picture(capture_time, bit_rate, session_->take_grant(id))) {
-        session_->submit_frame(id, frame->payload, frame->is_keyframe, capture_time);
-        has_captured = true;
-      }
+      const EncodedPicture frame = monitor.encode_picture({.capture_time = capture_time,
+                                                           .max_bit_rate = bit_rate,
+                                                           .max_frame_size = get_frame_size_limit(bit_rate),
+                                                           .keyframe_budget = budget});
+      session_->submit_frame(id, frame.payload, frame.is_keyframe, capture_time);
+      has_captured = true;
     }
     if (has_captured)
       timer_.record_capture(capture_time, Duration{1s} / session_->limit_frame_rate(options_.frame_rate));
+  }
+
+  /// A low frame rate needs larger frames to use the bit rate.
+  [[nodiscard]] std::size_t get_frame_size_limit(std::int64_t bit_rate) const {
+    const std::size_t limit = session_->get_frame_size_limit();
+    return limit > 0 ? std::max<std::size_t>(limit, bit_rate / 8 / options_.frame_rate) : 0;
   }
 
   void send_cursor() {

@@ -5,6 +5,12 @@
 #include "core/protocol/codec.h"
 
 namespace vuora {
+namespace {
+
+/// Covers the pauses of typing.
+constexpr Duration kInteractionDuration = 2s;
+
+}  // namespace
 
 SendingSession::SendingSession(const SessionOptions& options, const DesktopSettings& settings)
     : MediaSession(options), input_sink_(settings.input_sink), grants_(settings.monitor_count) {
@@ -83,6 +89,12 @@ int SendingSession::limit_frame_rate(int max_frame_rate) const {
   return target > 0 && std::cmp_less(target, max_frame_rate) ? static_cast<int>(target) : max_frame_rate;
 }
 
+std::size_t SendingSession::get_frame_size_limit() const {
+  std::uint64_t size = 0;
+  if (get_session_time() < interaction_end_time_.load()) check_status(vuora_get_frame_size_limit(get_handle(), &size));
+  return size;
+}
+
 void SendingSession::set_monitor_count(std::size_t count) {
   {
     const std::scoped_lock lock(mutex_);
@@ -134,6 +146,7 @@ void SendingSession::handle_message(const ViewerMessage& message) {
     layout_request_ = request->sizes;
     wake_event_.signal_event();
   } else if (input_sink_ != nullptr) {
+    interaction_end_time_ = get_session_time() + kInteractionDuration;
     input_sink_->apply_event(std::get<InputEvent>(message));
   }
 }

@@ -39,6 +39,8 @@ class SendingSession final : public MediaSession {
   [[nodiscard]] std::int64_t get_target_bit_rate() const { return target_bit_rate_; }
   /// Returns the frames per second that the session permits, at most `max_frame_rate`.
   [[nodiscard]] int limit_frame_rate(int max_frame_rate) const;
+  /// Returns the largest frame that keeps the echo of input prompt, or 0 while the user only watches.
+  [[nodiscard]] std::size_t get_frame_size_limit() const;
 
   void set_monitor_count(std::size_t count);
   void submit_frame(std::uint32_t monitor_id, ByteView payload, bool is_keyframe, Timestamp capture_time);
@@ -61,6 +63,7 @@ class SendingSession final : public MediaSession {
   EventCounter wake_event_;
   std::optional<CameraOutput> camera_;
   std::atomic<std::int64_t> target_bit_rate_ = 0;
+  std::atomic<Timestamp> interaction_end_time_ = Timestamp::min();
   mutable std::mutex mutex_;
   std::vector<GrantState> grants_;  // For each open monitor.
   std::optional<std::vector<MonitorSize>> layout_request_;

@@ -90,9 +90,10 @@ std::int64_t VideoEncoder::limit_rate(const PictureRequest& request) {
   const Duration interval =
       previous_capture_time_ ? request.capture_time - *previous_capture_time_ : kRateBufferDuration;
   previous_capture_time_ = request.capture_time;
-  const std::int64_t buffer_bit_count = request.keyframe_budget
-                                            ? static_cast<std::int64_t>(*request.keyframe_budget * 8)
-                                            : compute_bit_count(bit_rate, kRateBufferDuration);
+  std::int64_t buffer_bit_count = compute_bit_count(bit_rate, kRateBufferDuration);
+  if (request.max_frame_size > 0)
+    buffer_bit_count = std::min<std::int64_t>(buffer_bit_count, static_cast<std::int64_t>(request.max_frame_size * 8));
+  if (request.keyframe_budget) buffer_bit_count = static_cast<std::int64_t>(*request.keyframe_budget * 8);
   const std::int64_t earned_bit_count =
       std::min(compute_bit_count(bit_rate, std::clamp<Duration>(interval, 1ms, kRateBufferDuration)), buffer_bit_count);
   parameters_.rc.i_vbv_buffer_size = std::max(static_cast<int>(buffer_bit_count / 1000), 1);

@@ -14,6 +14,8 @@ namespace vuora {
 struct PictureRequest {
   Timestamp capture_time;
   std::int64_t max_bit_rate = 0;
+  /// Unless 0, a delta frame has at most about this many bytes.
+  std::size_t max_frame_size = 0;
   /// If set, the result is a keyframe of at most about this many bytes.
   std::optional<std::size_t> keyframe_budget;
   /// Row by row, whether each macroblock differs from the previous picture's. If null, all may.

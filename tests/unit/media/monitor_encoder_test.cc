@@ -39,8 +39,9 @@ class MonitorEncoderTest : public testing::Test {
 
   std::optional<EncodedPicture> encode_picture(std::int64_t bit_rate, std::optional<std::size_t> keyframe_budget = {},
                                                Duration interval = kFrameInterval) {
-    const std::optional<EncodedPicture> frame = encoder_.encode_picture(now_ += interval, bit_rate, keyframe_budget);
-    if (frame) decoded_ = decoder_.decode_picture(frame->payload);
+    if (!encoder_.needs_frame(now_ += interval) && !keyframe_budget) return std::nullopt;
+    const EncodedPicture frame = encoder_.encode_picture({now_, bit_rate, max_frame_size_, keyframe_budget});
+    decoded_ = decoder_.decode_picture(frame.payload);
     return frame;
   }
 
@@ -76,6 +77,7 @@ class MonitorEncoderTest : public testing::Test {
   VideoDecoder decoder_;
   AvPointer<AVFrame> decoded_;
   Timestamp now_;
+  std::size_t max_frame_size_ = 0;
 };
 
 TEST_F(MonitorEncoderTest, FollowsRateTargetDownAndUpAtAnyFrameRate) {
@@ -104,6 +106,15 @@ TEST_F(MonitorEncoderTest, AnswersGrantWithIndependentKeyframeWithinBudget) {
     EXPECT_EQ(VideoDecoder().decode_picture(frame.payload)->colorspace, AVCOL_SPC_SMPTE170M);
     draw_noise();
     EXPECT_FALSE(encode_picture(25'000'000).value().is_keyframe);
+  }
+}
+
+TEST_F(MonitorEncoderTest, KeepsFramesWithinTheSizeLimit) {
+  std::ignore = encode_picture(10'000'000, 20'000);
+  max_frame_size_ = 25'000;
+  for (int count = 0; count < 10; ++count) {
+    draw_noise();
+    EXPECT_LE(encode_picture(10'000'000, {}, 100ms).value().payload.size(), max_frame_size_);
   }
 }
 
