@@ -121,7 +121,7 @@ def measure_run(system: str, case: DesktopCase, link: LoopbackLink, video_path: 
         "watching_mbps": lambda: measure_cpu_percent(groups, IDLE_DURATION_S),
         "typing_mbps": lambda: probe.measure_keystrokes(KEY_COUNT),
     }
-    figures = {}
+    figures: dict[str, float] = {}
     for rate_name, measure_phase in phases.items():
         start_time, initial_byte_count = time.monotonic(), link.count_downstream_bytes() if case.plays_video else 0
         figures |= measure_phase()
