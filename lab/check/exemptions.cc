@@ -215,7 +215,7 @@ class SessionExemptionFinder {
 
   /// The failure of a standby or a new primary restarts the time to resume from another gateway's. Its repeats do not.
   void add_further_faults(GatewayId gateway) {
-    const IntervalSet failures = find_unhealthy_periods(run_.gateways[gateway]);
+    const IntervalSet failures = find_injected_failure_periods(run_.gateways[gateway]);
     Duration previous_end = -kEndOfTime;
     for (const Interval& failure : failures.get_intervals()) {
       const Interval before{failure.begin - promise::kMaxResumeTime, failure.begin};
@@ -395,7 +395,7 @@ IntervalSet ExemptionList::find_intervals(Clause clause, std::optional<GatewayId
 }
 
 ExemptionTable compute_exemptions(const RunRecords& run) {
-  const IntervalSet fleet_outages = find_fleet_outages(run, find_unhealthy_periods);
+  const IntervalSet fleet_outages = find_fleet_outages(run, find_injected_failure_periods);
   const LedgerExemptionFinder ledger_finder(run);
   std::vector<ExemptionList> group_lists;
   group_lists.reserve(run.groups.size());

@@ -159,7 +159,7 @@ void add_observed_gray_failures(RunRecords& run) {
       const Interval resume{period.begin, period.begin + promise::kMaxGrayResumeTime};
       const auto is_destination = [&](const GatewayRecords& other) { return is_healthy(other, resume); };
       if (!gateway.has_gray_failure(period) && std::ranges::any_of(run.gateways, is_destination))
-        failures[index].push_back({period});
+        failures[index].push_back({.interval = period, .is_injected = false});
     }
   });
   for (std::size_t index = 0; index < failures.size(); ++index)
@@ -187,6 +187,14 @@ IntervalSet find_fault_periods(const GatewayRecords& gateway) {
 IntervalSet find_unhealthy_periods(const GatewayRecords& gateway) {
   std::vector<Interval> periods = find_fault_periods(gateway).get_intervals();
   for (const GrayFailure& failure : gateway.gray_failures) periods.push_back(failure.interval);
+  return IntervalSet(std::move(periods));
+}
+
+IntervalSet find_injected_failure_periods(const GatewayRecords& gateway) {
+  std::vector<Interval> periods = find_fault_periods(gateway).get_intervals();
+  for (const GrayFailure& failure : gateway.gray_failures) {
+    if (failure.is_injected) periods.push_back(failure.interval);
+  }
   return IntervalSet(std::move(periods));
 }
 

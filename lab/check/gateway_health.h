@@ -17,6 +17,8 @@ void add_observed_gray_failures(RunRecords& run);
 
 /// Returns when `gateway` is draining, or has a fault or a gray failure.
 [[nodiscard]] IntervalSet find_unhealthy_periods(const GatewayRecords& gateway);
+/// The same without the gray failures that no event injected, which the load of a failover may cause.
+[[nodiscard]] IntervalSet find_injected_failure_periods(const GatewayRecords& gateway);
 /// The same without its gray failures.
 [[nodiscard]] IntervalSet find_fault_periods(const GatewayRecords& gateway);
 

@@ -187,12 +187,15 @@ class LedgerChecker {
 
   /// A device with no queue discipline refuses a datagram after the packet socket has counted it.
   [[nodiscard]] bool may_count_refused_datagrams(GatewayId gateway, const FlowAccount& account) const {
+    const std::uint32_t host_index = run_.gateways[gateway].host_index;
     const auto has_drops = [&](const HostTimeRow& row) {
-      return row.host_index == run_.gateways[gateway].host_index && row.dropped_packets > 0;
+      return row.host_index == host_index && row.dropped_packets > 0;
     };
+    const auto is_tap = [&](const ProcessRow& row) { return row.role == ProcessRole::tap && row.index == host_index; };
     const Traffic sent = account.ledger.sent;
     return account.wire != sent && is_within(sent, account.wire) &&
-           is_within(account.wire, sent + account.ledger.refused) && std::ranges::any_of(run_.host_times, has_drops);
+           is_within(account.wire, sent + account.ledger.refused) && std::ranges::any_of(run_.processes, is_tap) &&
+           std::ranges::any_of(run_.host_times, has_drops);
   }
 
   void check_sent(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {

@@ -96,6 +96,7 @@ struct UplinkPhase {
 struct GrayFailure {
   Interval interval;
   Action action = Action::pause_gateway;  // Of its first event.
+  bool is_injected = true;
 };
 
 struct AttachedSession {

@@ -103,9 +103,11 @@ TEST(LedgerDoubtTest, BoundsDoubtAfterCrashAndRequiresItToBeDeclared) {
 }
 
 TEST(LedgerDoubtTest, DatagramsThatAFullDeviceMayHaveRefusedMakeTheRunInvalid) {
-  const auto judge_excess = [](std::int64_t refused_count, std::int64_t device_drop_count) {
+  const auto judge_excess = [](std::int64_t refused_count, std::int64_t device_drop_count,
+                               ProcessRole counter = ProcessRole::tap) {
     SyntheticRun run(SyntheticRun::format_group("a", 1));
     run.add_stream({});
+    run.add_row(ProcessRow{.role = counter});
     run.add_row(WireRow{0, 0, 2002ms, 2, 200});
     run.add_ledger_row("discarded", "send_buffer_full", {refused_count, {100 * refused_count}});
     run.add_row(HostTimeRow{.start_time = 2s, .end_time = 3s, .idle_s = 1, .dropped_packets = device_drop_count});
@@ -115,6 +117,7 @@ TEST(LedgerDoubtTest, DatagramsThatAFullDeviceMayHaveRefusedMakeTheRunInvalid) {
   EXPECT_EQ(judge_excess(2, 1), std::pair(false, true));
   EXPECT_EQ(judge_excess(1, 1), std::pair(true, false));
   EXPECT_EQ(judge_excess(2, 0), std::pair(true, false));
+  EXPECT_EQ(judge_excess(2, 1, ProcessRole::relay), std::pair(true, false));
 }
 
 TEST(LedgerDoubtTest, BoundsDoubtToTheLast100MillisecondsAfterHostLoss) {

@@ -81,5 +81,18 @@ TEST(ShortInterruptionsTest, NeitherRequiresNorPermitsMoveToGatewayThatStallsAli
   EXPECT_EQ(run.judge_run(), "failover_cause");
 }
 
+TEST(ShortInterruptionsTest, StallsOfSurvivorDoNotExtendTheTimeToResumeFromKill) {
+  SyntheticRun run("cluster.gateway_count = 3\nevents = [{at_s = 1, action = 'kill_gateway', gateway = 0}]" +
+                   SyntheticRun::format_group("a", 1));
+  run.add_stream({.end = 1s});
+  run.add_delivery({0, 1, 500ms, 1, 100});
+  run.add_stream({.gateway = 1, .begin = 3300ms});
+  for (Duration time{}; time < 6s; time += time >= 1500ms && time < 3s ? 19ms : 10ms)
+    run.add_row(UplinkRow{1, time, {.offered_rate = WireRate::from_mbps(1)}});
+  run.write_run();
+  ASSERT_EQ(RunRecords(run.get_path()).gateways[1].gray_failures.size(), 1);
+  EXPECT_EQ(run.count_violations(Clause::resume_time), 1);
+}
+
 }  // namespace
 }  // namespace vuora
