@@ -75,6 +75,8 @@ void Worker::collect_status(GatewayStatus& status) {
     shard_.collect_status(status, get_monotonic_time());
     status.counters.rejection_counts += rejection_counts_;
     status.counters.rejection_counts[Rejection::receive_socket_overflow] += ingest_socket_.get_drop_count();
+    if (webtransport_)
+      status.counters.rejection_counts[Rejection::receive_socket_overflow] += webtransport_->get_drop_count();
     status.counters.rejection_counts[Rejection::icmp_error] += udp_sender_.get_icmp_error_count();
   };
   post_task(std::packaged_task<void()>(collect)).get();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "platform/io/event_counter.h"
@@ -42,12 +43,18 @@ class QuicInbox {
   /// Returns false if the queue is full.
   [[nodiscard]] bool push_packet(const QuicPacket& packet, Timestamp arrival_time, bool should_wake) {
     const std::scoped_lock lock(mutex_);
-    if (batch_.packets.size() == max_packet_count_) return false;
+    if (batch_.packets.size() == max_packet_count_) {
+      ++drop_count_;
+      return false;
+    }
     batch_.packets.push_back({packet.bytes.size(), packet.peer_address, packet.local_address, arrival_time});
     batch_.bytes.insert(batch_.bytes.end(), packet.bytes.begin(), packet.bytes.end());
     if (should_wake) signal_event();
     return true;
   }
+
+  /// Returns how many packets have found the queue full.
+  [[nodiscard]] std::uint64_t get_drop_count() const { return drop_count_; }
 
   /// The acceptor's CPU budget bounds these.
   void push_connection(OpenedConnection connection) {
@@ -76,6 +83,7 @@ class QuicInbox {
   std::mutex mutex_;
   QuicBatch batch_;
   bool is_signalled_ = false;
+  std::atomic<std::uint64_t> drop_count_ = 0;
 };
 
 }  // namespace vuora

@@ -10,6 +10,11 @@ namespace {
 constexpr std::size_t kAcceptorInboxSize = 1'024;
 /// As many as a worker reads from its socket after a long stall.
 constexpr std::size_t kShardInboxSize = 8'192;
+/// A connection may send 20,000 packets a second, like a native client. A NAT's new address needs few, until its first
+/// authentic datagram makes it the peer's.
+constexpr Duration kPeerPacketCharge = 50us;
+constexpr Duration kOtherPacketCharge = 2ms;
+constexpr Duration kMaxPacketCharge = 50ms;
 
 }  // namespace
 
@@ -21,15 +26,38 @@ QuicRouter::QuicRouter(std::size_t shard_count, bool accepts_remote_peers)
 std::optional<std::size_t> QuicRouter::route_packet(const QuicPacket& packet, Timestamp arrival_time,
                                                     std::size_t caller) {
   const std::optional<QuicKey> key = read_quic_key(packet.bytes);
-  std::optional<std::size_t> owner = key ? find_owner(*key) : std::nullopt;
-  if (!owner && (accepts_remote_peers_ || is_loopback_address(packet.peer_address)) && is_quic_initial(packet.bytes))
+  std::optional<std::size_t> owner;
+  if (key) {
+    const std::shared_lock lock(mutex_);
+    if (const auto entry = entries_.find(*key); entry != entries_.end()) {
+      if (!entry->second.admit_packet(packet.peer_address, arrival_time)) return std::nullopt;
+      owner = entry->second.owner;
+    }
+  }
+  if (!owner) {
+    if (!(accepts_remote_peers_ || is_loopback_address(packet.peer_address)) || !is_quic_initial(packet.bytes))
+      return std::nullopt;
     owner = kAcceptor;
-  return owner && get_inbox(*owner).push_packet(packet, arrival_time, owner != caller) ? owner : std::nullopt;
+  }
+  const bool is_queued = get_inbox(*owner).push_packet(packet, arrival_time, owner != caller);
+  return is_queued || owner != kAcceptor ? owner : std::nullopt;
 }
 
-void QuicRouter::set_owner(QuicKey key, std::size_t owner, std::optional<SocketAddress> authenticated_address) {
+bool QuicRouter::Entry::admit_packet(const SocketAddress& source, Timestamp arrival_time) {
+  const bool is_peer = source == peer_address;
+  const std::atomic_ref<Timestamp> charge_time(is_peer ? peer_charge_time : other_charge_time);
+  const Timestamp start_time = std::max(charge_time.load(std::memory_order_relaxed), arrival_time);
+  if ((!is_peer && !is_bound) || start_time >= arrival_time + kMaxPacketCharge) return false;
+  charge_time.store(start_time + (is_peer ? kPeerPacketCharge : kOtherPacketCharge), std::memory_order_relaxed);
+  return true;
+}
+
+void QuicRouter::set_owner(QuicKey key, std::size_t owner, const SocketAddress& peer_address, bool is_bound) {
   const std::scoped_lock lock(mutex_);
-  entries_[key] = {owner, authenticated_address};
+  Entry& entry = entries_[key];
+  entry.owner = owner;
+  entry.peer_address = peer_address;
+  entry.is_bound = is_bound;
 }
 
 void QuicRouter::remove_key(QuicKey key) {
@@ -47,8 +75,8 @@ std::vector<std::pair<SocketAddress, QuicKey>> QuicRouter::list_sources(std::siz
   std::vector<std::pair<SocketAddress, QuicKey>> sources;
   const std::shared_lock lock(mutex_);
   for (const auto& [key, entry] : entries_) {
-    if (entry.authenticated_address && compute_shard_index(key, get_shard_count()) == shard_index)
-      sources.emplace_back(*entry.authenticated_address, key);
+    if (entry.is_bound && compute_shard_index(key, get_shard_count()) == shard_index)
+      sources.emplace_back(entry.peer_address, key);
   }
   return sources;
 }

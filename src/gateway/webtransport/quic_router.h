@@ -23,22 +23,28 @@ class QuicRouter {
     return owner == kAcceptor ? acceptor_inbox_ : shard_inboxes_[owner];
   }
 
-  /// Returns the owner that has got `packet`, which is woken unless it is `caller`. Returns nothing if the packet has
-  /// none, or if that inbox is full.
+  /// Returns the owner of `packet`, which is woken unless it is `caller`. Returns nothing if the packet has none,
+  /// exceeds its connection's rate limit, or finds the acceptor's inbox full. A worker's inbox counts its own drops.
   [[nodiscard]] std::optional<std::size_t> route_packet(const QuicPacket& packet, Timestamp arrival_time,
                                                         std::size_t caller);
 
-  /// `authenticated_address` is that of the connection's latest authentic datagram.
-  void set_owner(QuicKey key, std::size_t owner, std::optional<SocketAddress> authenticated_address = {});
+  /// Until the connection `is_bound` to a session, only packets from `peer_address` pass.
+  void set_owner(QuicKey key, std::size_t owner, const SocketAddress& peer_address, bool is_bound = false);
   void remove_key(QuicKey key);
   [[nodiscard]] std::optional<std::size_t> find_owner(QuicKey key) const;
-  /// Returns the authenticated connections whose packets the kernel steers to a shard's socket.
+  /// Returns the bound connections whose packets the kernel steers to a shard's socket.
   [[nodiscard]] std::vector<std::pair<SocketAddress, QuicKey>> list_sources(std::size_t shard_index) const;
 
  private:
   struct Entry {
     std::size_t owner = kAcceptor;
-    std::optional<SocketAddress> authenticated_address;
+    SocketAddress peer_address;
+    bool is_bound = false;
+    /// Each packet advances one of these, atomically and under the shared lock.
+    Timestamp peer_charge_time;
+    Timestamp other_charge_time;
+
+    [[nodiscard]] bool admit_packet(const SocketAddress& source, Timestamp arrival_time);
   };
 
   bool accepts_remote_peers_;

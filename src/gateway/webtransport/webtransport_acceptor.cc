@@ -89,7 +89,7 @@ void WebTransportAcceptor::handle_connection(OpenedConnection opened, std::vecto
   QuicInbox& inbox = router_.get_inbox(owner);
   QuicPacket packet{.peer_address = opened.peer_address};
   // The worker may remove the key as soon as it has the connection. A packet that arrives in between is lost.
-  router_.set_owner(opened.connection->get_key(), owner);
+  router_.set_owner(opened.connection->get_key(), owner, opened.peer_address);
   inbox.push_connection(std::move(opened));
   for (const ByteVector& bytes : unread_packets) {
     packet.bytes = bytes;

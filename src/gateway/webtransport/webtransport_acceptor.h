@@ -24,7 +24,9 @@ class WebTransportAcceptor final : private WebTransportListener::Observer {
  private:
   bool send_packet(const QuicPacket& packet) override;
   QuicCredentials get_credentials() override;
-  void add_key(QuicKey key) override { router_.set_owner(key, QuicRouter::kAcceptor); }
+  void add_key(QuicKey key, const SocketAddress& peer_address) override {
+    router_.set_owner(key, QuicRouter::kAcceptor, peer_address);
+  }
   void remove_key(QuicKey key) override { router_.remove_key(key); }
   void handle_connection(OpenedConnection opened, std::vector<ByteVector> unread_packets) override;
 

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kUnboundTimeout = 5s;
 /// Longer than the silence after which a session closes its client's connection.
 constexpr Duration kBoundTimeout = 15s;
-/// A browser acknowledges up to 500 packets a second, and sends a datagram many times a second.
-constexpr int kMaxUnauthenticatedCount = 4'096;
 constexpr int kMaxUnboundPacketCount = 128;
 
 }  // namespace
@@ -33,14 +31,12 @@ void WebTransportShard::read_packets() {
     const QuicId quic_id = entry->second;
     Connection& connection = connections_.at(quic_id);
     const bool was_bound = connection.is_bound;
-    // Only the peer's own packets count, so that a stranger who has seen the connection id cannot end the connection.
-    if (packet.peer_address == connection.peer_address) ++connection.unauthenticated_count;
     const auto handle_datagram = [&](MutableByteView datagram) {
       deliver_datagram(connection, {datagram, {.address = packet.peer_address, .quic_id = quic_id}, arrival_time}, now);
     };
     connection.quic->read_packet(packet.bytes, now, std::cref(handle_datagram));
     if (connection.quic->is_closed() ||
-        connection.unauthenticated_count > (was_bound ? kMaxUnauthenticatedCount : kMaxUnboundPacketCount)) {
+        (!connection.is_bound && ++connection.unbound_packet_count > kMaxUnboundPacketCount)) {
       remove_connection(quic_id);
     } else if (!was_bound && connection.is_bound) {
       limit_connections(connection);
@@ -72,10 +68,9 @@ void WebTransportShard::deliver_datagram(Connection& connection, const DatagramA
   shard_.handle_datagram(arrival, now);
   if (shard_.count_rejected_datagrams() != rejected_count) return;
   connection.expiry_time = now + kBoundTimeout;
-  connection.unauthenticated_count = 0;
   if (std::exchange(connection.is_bound, true) && connection.peer_address == arrival.route.address) return;
   connection.peer_address = arrival.route.address;
-  router_.set_owner(connection.quic->get_key(), shard_index_, connection.peer_address);
+  router_.set_owner(connection.quic->get_key(), shard_index_, connection.peer_address, true);
 }
 
 void WebTransportShard::limit_connections(const Connection& changed) {

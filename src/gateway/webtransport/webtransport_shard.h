@@ -29,6 +29,7 @@ class WebTransportShard {
     if (has_routed_packets_) read_packets();
   }
   void read_packets();
+  [[nodiscard]] std::uint64_t get_drop_count() const { return router_.get_inbox(shard_index_).get_drop_count(); }
 
   /// Sends the bursts whose route has a `quic_id`, and sets their results.
   void send_bursts(std::span<OutgoingBurst> bursts, UdpSender& sender, int socket);
@@ -47,7 +48,7 @@ class WebTransportShard {
     SocketAddress peer_address;  // Of the latest authentic datagram, or else of the handshake.
     bool is_bound = false;       // The session has accepted a datagram.
     Timestamp expiry_time;
-    int unauthenticated_count = 0;  // Packets since the latest authentic datagram.
+    int unbound_packet_count = 0;
   };
 
   /// The source of one element of `segments_`.

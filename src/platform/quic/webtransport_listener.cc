@@ -38,7 +38,7 @@ void WebTransportListener::add_connection(const ValidatedInitial& initial, Times
       .retries = initial.retries};
   ids_[key] = id;
   eviction_order_.set_source(id, get_unverified_source(initial.packet.peer_address));
-  observer_.add_key(key);
+  observer_.add_key(key, initial.packet.peer_address);
   queue_packet(id, initial.packet);
 }
 

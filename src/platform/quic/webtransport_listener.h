@@ -24,7 +24,7 @@ class WebTransportListener {
     virtual bool send_packet(const QuicPacket& packet) = 0;
     [[nodiscard]] virtual QuicCredentials get_credentials() = 0;
     /// The packets with `key` belong to the listener, until one of the next two calls.
-    virtual void add_key(QuicKey key) = 0;
+    virtual void add_key(QuicKey key, const SocketAddress& peer_address) = 0;
     virtual void remove_key(QuicKey key) = 0;
     /// `unread_packets` followed the one with the first datagram, from the same address.
     virtual void handle_connection(OpenedConnection opened, std::vector<ByteVector> unread_packets) = 0;

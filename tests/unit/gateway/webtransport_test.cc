@@ -172,5 +172,26 @@ TEST(QuicRouterTest, GatewayWithoutCertificateTakesFirstPacketsOnlyFromLoopbackA
   EXPECT_EQ(count, 1'024);
 }
 
+TEST(QuicRouterTest, RefusesWhatExceedsAConnectionsRateAndCountsAFullInbox) {
+  QuicRouter router(2, true);
+  const ByteVector packet(40, 0x40);
+  const QuicKey key = read_quic_key(packet).value();
+  Timestamp now;
+  const auto count_passed_in_second = [&](std::uint16_t port) {
+    int count = 0;
+    for (int index = 0; index < 100'000; ++index)
+      count += router.route_packet({packet, {.port = port}}, now += 10us, 0) ? 1 : 0;
+    return count;
+  };
+  router.set_owner(key, 1, {.port = 1});
+  EXPECT_EQ(count_passed_in_second(2), 0);
+  router.set_owner(key, 1, {.port = 1}, true);
+  const int other_count = count_passed_in_second(2);
+  const int peer_count = count_passed_in_second(1);
+  EXPECT_NEAR(other_count, 525, 2);
+  EXPECT_NEAR(peer_count, 21'000, 2);
+  EXPECT_EQ(router.get_inbox(1).get_drop_count(), other_count + peer_count - 8'192);
+}
+
 }  // namespace
 }  // namespace vuora

@@ -96,7 +96,7 @@ class QuicLink final : private WebTransportListener::Observer {
     static QuicCertificates certificates;
     return certificates.get_credentials(get_wall_time());
   }
-  void add_key(QuicKey key) override { pending_keys.insert(key); }
+  void add_key(QuicKey key, const SocketAddress& /*peer_address*/) override { pending_keys.insert(key); }
   void remove_key(QuicKey key) override { pending_keys.erase(key); }
   void handle_connection(OpenedConnection opened, std::vector<ByteVector> unread_packets) override {
     connection = std::move(opened.connection);
