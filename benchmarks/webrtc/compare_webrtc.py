@@ -22,7 +22,7 @@ from lab import PROJECT_ROOT, VUORA_BINARY
 
 CORE_COUNTS = {"webrtc": 3, "vuora": 1, "native": 3, "webtransport": 3, "websocket": 3, "mixed": 3}
 # These run BROWSER_CASES. `mixed` has every second client in a browser, with WebTransport.
-BROWSER_SYSTEMS = ["native", "webtransport", "websocket", "mixed"]
+BROWSER_SYSTEMS = ["native", "webtransport", "websocket", "mixed", "webrtc"]
 COLUMNS = ["mbps", "p99_ms", "shown_p99_ms", "unshown_%", "freeze_ms", "wire_ratio", "rig_late_%"]
 # Figures that only some cases have.
 EXTRA_FIGURES = [
@@ -111,6 +111,8 @@ def main() -> None:
     systems = arguments.systems or (BROWSER_SYSTEMS if arguments.browser else ["webrtc", "vuora"])
     case_names = arguments.cases or (BROWSER_CASES if arguments.browser else CASES)
     runs = [(system, name) for name in case_names for system in systems if (system == "mixed") == (name == "overload")]
+    if arguments.browser:
+        runs = [(system, name) for system, name in runs if system != "webrtc" or name == "loss_12"]
     runs *= arguments.run_count
     with tempfile.TemporaryDirectory() as temporary_directory:
         program_directory = Path(temporary_directory)

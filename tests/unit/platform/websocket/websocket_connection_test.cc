@@ -29,6 +29,14 @@ TEST(WebSocketConnectionTest, AcceptsUpgradeThatArrivesByteByByte) {
               testing::HasSubstr("Sec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n"));
 }
 
+TEST(WebSocketConnectionTest, SendsTheGreetingAsTextOnlyIfTheTargetRequestsIt) {
+  for (const auto& [target, expected_end] : {std::pair{"/ ", "\r\n\r\n"}, {"/webtransport ", "\r\n\r\n\x81\x02hi"}}) {
+    WebSocketConnection connection(nullptr, [] { return "hi"; });
+    connection.handle_input(view_as_bytes(boost::replace_first_copy(std::string(kUpgradeRequest), "/ ", target)));
+    EXPECT_THAT(std::string(view_as_text(connection.get_output())), testing::EndsWith(expected_end));
+  }
+}
+
 TEST(WebSocketConnectionTest, RefusesOtherRequests) {
   const std::string padding(kMaxUpgradeRequestSize, 'a');
   for (const auto& [part, replacement] :
