@@ -65,6 +65,10 @@ connection ids, and ngtcp2 demands one anyway if the two packets of Chromium's C
 The HTTP/3 request is not parsed, since it has no authority. A worker holds at most 64 connections without an authentic datagram,
 and 4 for each session. A connection ends if ngtcp2 allocates over 256 KB before its first datagram, or 5 MB later.
 
+The first version counted no packet with a known connection id as rejected, so a second source port could flood a worker without
+starting the flood filter. The worker that reads the socket now limits each connection's packets by source. In a flood of
+200,000 first packets a second on loopback, the acceptor answered 76,000 with 0.55 cores, and the worker rejected the rest.
+
 ## The library: two wrong guesses
 
 The first version used Debian 12's ngtcp2 0.12.1, which needs no download. It streamed, but it always lets the peer clear the bit that tells

@@ -32,7 +32,7 @@ class Case:
     duration_s: int = 40
     dip: CapacityDip | None = None
     is_static: bool = False
-    blocks_udp: bool = False
+    udp_block_s: int | None = None  # When a firewall starts to drop the clients' UDP.
     max_mbps: float = 12
     kill_s: int | None = None  # When the first session's gateway is killed.
     shared_uplink_mbps: int | None = None  # If set, all sessions use one gateway with this uplink.
@@ -76,12 +76,13 @@ BROWSER_CASES = {
     "loss_25": Case(dataclasses.replace(FAST_LINK, loss_percent=2, upstream_loss_percent=2), max_mbps=25),
     "steps_25": Case(CLEAN_LINK, max_mbps=25, dip=CapacityDip(start_s=15, end_s=25, capacity_mbps=4)),
     "kill_25": Case(FAST_LINK, max_mbps=25, duration_s=20, kill_s=15),
-    "blocked_25": Case(FAST_LINK, max_mbps=25, duration_s=20, blocks_udp=True),
+    "blocked_25": Case(FAST_LINK, max_mbps=25, duration_s=20, udp_block_s=0),
+    "cut_25": Case(FAST_LINK, max_mbps=25, duration_s=20, udp_block_s=15),
     "many": Case(LinkSettings(), session_count=200, duration_s=20, max_mbps=1.5, shared_uplink_mbps=1_000),
     "overload": Case(LinkSettings(), session_count=400, duration_s=20, max_mbps=2, shared_uplink_mbps=600),
 }
 # For the system `vuora` alone.
 TUNNEL_CASES = {
-    f"tunnel_{name}": dataclasses.replace(BROWSER_CASES[name], blocks_udp=True) for name in ("clean_25", "loss_25")
+    f"tunnel_{name}": dataclasses.replace(BROWSER_CASES[name], udp_block_s=0) for name in ("clean_25", "loss_25")
 }
 ALL_CASES = CASES | BROWSER_CASES | TUNNEL_CASES

@@ -32,6 +32,13 @@ def count_sent_traffic(*links: Link) -> dict[str, int]:
     return {key: sum(flow[key] for flow in flows) for key in ("wire_bytes", "packet_count")}
 
 
+def block_udp(client: Link) -> None:
+    chain = "type filter hook forward priority 1; meta l4proto udp drop;"
+    if isinstance(client, LoopbackLink):
+        chain = f"type filter hook input priority 1; udp dport {{ {', '.join(map(str, CLIENT_PORTS))} }} drop;"
+    client.middle.run_program("nft", f"table ip firewall {{ chain udp_drops {{ {chain} }}; }}")
+
+
 def measure_run(system: str, case_name: str, program_directory: Path, directory: Path) -> None:
     case = ALL_CASES[case_name]
     os.environ.update(HOME=str(directory), XDG_STATE_HOME=str(directory), TMPDIR="/dev/shm")
@@ -52,11 +59,8 @@ def measure_run(system: str, case_name: str, program_directory: Path, directory:
         transport = "websocket" if system == "websocket" else "webtransport"
         sessions = PackageSessions(case, links[0], directory, program, browser_indexes, transport)
     client = links[-1]
-    if case.blocks_udp:
-        chain = "type filter hook forward priority 1; meta l4proto udp drop;"
-        if isinstance(client, LoopbackLink):
-            chain = f"type filter hook input priority 1; udp dport {{ {', '.join(map(str, CLIENT_PORTS))} }} drop;"
-        client.middle.run_program("nft", f"table ip firewall {{ chain udp_drops {{ {chain} }}; }}")
+    if case.udp_block_s == 0:
+        block_udp(client)
     counted_links = [] if case.shared_uplink_mbps else links
 
     start_time = time.monotonic() + START_DELAY_S + case.session_count * PROCESS_START_S
@@ -69,6 +73,9 @@ def measure_run(system: str, case_name: str, program_directory: Path, directory:
         for time_s, capacity_mbps in (dip.start_s, dip.capacity_mbps), (dip.end_s, case.link.capacity_mbps):
             sleep_until(start_time + time_s)
             client.change_settings(capacity_mbps=capacity_mbps)
+    if case.udp_block_s:
+        sleep_until(start_time + case.udp_block_s)
+        block_udp(client)
     if case.kill_s and isinstance(sessions, ProductSessions):
         sleep_until(start_time + case.kill_s)
         sessions.kill_primary_gateway()
