@@ -86,6 +86,11 @@ def test_observer_appears_in_status_metrics_audit_and_ledger(session, fleet):
     arguments = "--archive", fleet.directory / "archive.sqlite", "--session", observer.id, "--group-by", "account"
     (totals,) = query_ledger(*arguments)
     assert (totals["account"], totals["shown_frames"]) == ("acme", observer.shown_count)
+    rows = query_ledger("--archive", fleet.directory / "archive.sqlite", "--group-by", "session")
+    assert {row["session_id"]: row["sent_to_observers_bytes"] for row in rows} == {
+        1: 0,
+        observer.id: totals["sent_bytes"],
+    }
 
 
 @pytest.mark.parametrize(("action", "cause"), [("end", "session_ended"), ("revoke", "session_revoked")])

@@ -152,6 +152,24 @@ events = [
 
 
 @pytest.mark.parametrize("network", ["relay", "direct"])
+def test_observers_survive_a_kill_and_restarts_of_both_ends(run_scenario, network):
+    run = run_scenario(
+        """
+duration_s = 9
+cluster.gateway_count = 2
+events = [
+  {at_s = 2, action = "kill_gateway", gateway = 0},
+  {at_s = 3.5, action = "restart_clients", group = "a.observers", duration_s = 0.2},
+  {at_s = 4.5, action = "restart_desktops", group = "a", duration_s = 0.2},
+]"""
+        + format_group("a", "gateway = 0\naudio_hz = 50\nobserver_count = 2"),
+        f"--network={network}",
+    )
+    assert [row["group"] for row in run.read_table("sessions")] == ["a"] * 2 + ["a.observers"] * 4
+    assert find_last_gateways(run, after_s=5) == dict.fromkeys(range(6), 1)
+
+
+@pytest.mark.parametrize("network", ["relay", "direct"])
 def test_silent_kill_is_detected_only_by_timeout(run_scenario, host_stalls, network):
     run = run_scenario(
         "duration_s = 5\ncluster.gateway_count = 2\n"

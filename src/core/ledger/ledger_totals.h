@@ -28,6 +28,7 @@ struct LedgerTotals {
   Traffic in_flight;
   EnumArray<DiscardCause, Traffic> discarded;
   Traffic upstream_channels;
+  Traffic sent_to_observers;  // The part of `sent`. Only a query sets it.
 
   std::int64_t shown_frame_count = 0;
   EnumArray<LossReason, std::int64_t> lost_frame_counts;

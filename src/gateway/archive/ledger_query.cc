@@ -32,10 +32,13 @@ GroupKey build_group_key(const LedgerEntry& entry, const std::set<GroupColumn>& 
 }
 
 void add_history(LedgerGroups& groups, const ConnectionHistory& history, const LedgerQuery& query) {
-  GroupKey key = build_group_key(history.get_latest_entry(), query.group_by);
-  for (const auto& [minute, totals] : history.compute_minute_totals(query.now)) {
+  const LedgerEntry& latest = history.get_latest_entry();
+  const bool is_observer = latest.gateway && latest.gateway->record.is_observer.value;
+  GroupKey key = build_group_key(latest, query.group_by);
+  for (auto& [minute, totals] : history.compute_minute_totals(query.now)) {
     if (!query.filter.minutes.contains(minute) || totals == LedgerTotals{}) continue;
     if (query.group_by.contains(GroupColumn::minute)) key.minute = minute;
+    if (is_observer) totals.sent_to_observers = totals.sent;
     if (key > query.last_key) groups[key] += totals;
   }
 }
