@@ -7,7 +7,6 @@
 namespace vuora {
 
 void record_session(const SessionOptions& options, const std::string& output_path) {
-  constexpr Duration kWriteInterval = 100ms;
   if (const auto token = parse_token(read_token(options.token_path)); token && !token->claims.observer) {
     throw InputError("--token-file must hold an observer's token, because the user's would replace the user");
   }
@@ -18,8 +17,9 @@ void record_session(const SessionOptions& options, const std::string& output_pat
     for (const AudioPacket& packet : session.take_audio_packets()) recording.add_audio(packet);
     for (DecodableFrame& frame : session.take_frames(0s)) recording.add_frame(std::move(frame));
   };
-  while (session.sleep_until(get_session_time() + kWriteInterval)) {
+  while (session.sleep_until(get_session_time() + Recording::kPointerInterval)) {
     const Timestamp now = get_session_time();
+    if (const auto position = session.take_cursor_position()) recording.add_pointer(*position, now);
     add_packets();
     recording.write_packets(now);
     for (const std::uint32_t monitor_id : recording.take_keyframe_requests()) session.request_keyframe(monitor_id);

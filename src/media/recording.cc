@@ -35,6 +35,11 @@ void Recording::add_audio(const AudioPacket& packet) {
   mixer_->add_packet(packet);
 }
 
+void Recording::add_pointer(const CursorPosition& position, Timestamp time) {
+  if (!mixer_) pointer_positions_.clear();
+  pointer_positions_.emplace_back(time, position);
+}
+
 void Recording::write_packets(Timestamp now) {
   if (!mixer_) return;
   if (!file_->is_started()) {
@@ -55,7 +60,7 @@ void Recording::finish_recording(Timestamp now) {
 
 void Recording::start_file() {
   for (const std::uint32_t id : keyframe_monitors_) {
-    file_->add_track(*std::ranges::find(frames_, id, &DecodableFrame::monitor_id));
+    file_->add_monitor(*std::ranges::find(frames_, id, &DecodableFrame::monitor_id));
   }
   file_->start_file(mixer_->get_next_time(), mixer_->get_context());
   fmt::print(stderr, "vuora-media: recording to {}\n", file_->get_path().string());
@@ -67,8 +72,16 @@ void Recording::write_until(Timestamp end_time) {
     for (; !frames_.empty() && frames_.front().capture_time <= audio_time; frames_.pop_front()) {
       file_->write_frame(frames_.front());
     }
+    write_pointer(audio_time);
     file_->write_audio(mixer_->encode_packet(), audio_time);
   }
+}
+
+void Recording::write_pointer(Timestamp time) {
+  while (pointer_positions_.size() > 1 && pointer_positions_[1].first <= time) pointer_positions_.pop_front();
+  if (time < pointer_time_ || pointer_positions_.empty()) return;
+  file_->write_pointer(pointer_positions_.front().second, time, kPointerInterval);
+  pointer_time_ = time + kPointerInterval;
 }
 
 void Recording::finish_file(Timestamp end_time) {

@@ -16,6 +16,7 @@ class Recording {
   /// Packets wait this long for those that were captured earlier. It exceeds the frame deadline.
   static constexpr Duration kReorderDelay = 400ms;
   static constexpr Duration kFlushInterval = 500ms;
+  static constexpr Duration kPointerInterval = 100ms;
   /// After this time, a file starts without the monitors that have had no keyframe.
   static constexpr Duration kKeyframeTimeout = 5s;
 
@@ -24,6 +25,7 @@ class Recording {
 
   void add_frame(DecodableFrame frame);
   void add_audio(const AudioPacket& packet);
+  void add_pointer(const CursorPosition& position, Timestamp time);
   /// Call it often, after adding all that arrived before `now`.
   void write_packets(Timestamp now);
   /// Returns each monitor once whose frames cannot be written before its next keyframe.
@@ -36,12 +38,15 @@ class Recording {
   void start_file();
   /// Writes all that was captured before `end_time`.
   void write_until(Timestamp end_time);
+  void write_pointer(Timestamp time);
   void finish_file(Timestamp end_time);
 
   std::filesystem::path path_;
   std::optional<RecordingFile> file_;
   std::optional<AudioMixer> mixer_;  // From the first packet of either kind.
   std::deque<DecodableFrame> frames_;
+  std::deque<std::pair<Timestamp, CursorPosition>> pointer_positions_;  // The first may have been written before.
+  Timestamp pointer_time_;
   std::optional<MonitorLayout> layout_;
   std::size_t monitor_count_ = 0;
   std::set<std::uint32_t> keyframe_monitors_;  // Those that have had a keyframe since the file was created.

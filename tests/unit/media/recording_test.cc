@@ -1,5 +1,6 @@
 #include "media/recording.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <cmath>
@@ -16,7 +17,8 @@ using testing::ElementsAre;
 
 struct RecordedTracks {
   std::vector<std::vector<std::int64_t>> frame_times_ms;  // For each video track.
-  std::vector<std::int16_t> samples;                      // The left channel.
+  std::vector<std::string> pointer_events;
+  std::vector<std::int16_t> samples;  // The left channel.
 };
 
 RecordedTracks read_recording(const std::filesystem::path& path) {
@@ -24,13 +26,19 @@ RecordedTracks read_recording(const std::filesystem::path& path) {
   check_av_call(avformat_open_input(&context, path.c_str(), nullptr, nullptr), path);
   const AvPointer<AVFormatContext> format(context);
   const AvPointer<AVPacket> packet(av_packet_alloc());
-  RecordedTracks tracks{.frame_times_ms = std::vector<std::vector<std::int64_t>>(format->nb_streams - 1)};
+  RecordedTracks tracks{.frame_times_ms = std::vector<std::vector<std::int64_t>>(format->nb_streams / 2)};
   OpusDecoder decoder;
   for (; av_read_frame(context, packet.get()) == 0; av_packet_unref(packet.get())) {
-    if (packet->stream_index < std::ssize(tracks.frame_times_ms)) {
-      tracks.frame_times_ms[packet->stream_index].push_back(packet->pts);
-      continue;
+    const int monitor_index = packet->stream_index / 2;
+    const AVMediaType type = context->streams[packet->stream_index]->codecpar->codec_type;
+    if (type == AVMEDIA_TYPE_VIDEO) tracks.frame_times_ms[monitor_index].push_back(packet->pts);
+    if (type == AVMEDIA_TYPE_SUBTITLE) {
+      const std::string_view text = view_as_text({packet->data, static_cast<std::size_t>(packet->size)});
+      const std::size_t start = text.find('(');
+      tracks.pointer_events.push_back(fmt::format("{} {}+{} {}", monitor_index, packet->pts, packet->duration,
+                                                  text.substr(start + 1, text.find(')') - start - 1)));
     }
+    if (type != AVMEDIA_TYPE_AUDIO) continue;
     const SampleView samples = decoder.decode_packet({packet->data, static_cast<std::size_t>(packet->size)});
     for (std::size_t index = 0; index < samples.size(); index += kAudioChannelCount)
       tracks.samples.push_back(samples[index]);
@@ -121,6 +129,17 @@ TEST_F(RecordingTest, UnfinishedFileHasFramesAndBothVoicesAtTheirCaptureTimes) {
     EXPECT_NEAR(measure_tone(tracks.samples, 400, start) / kToneAmplitude, has_desktop, 0.1) << start.count();
     EXPECT_NEAR(measure_tone(tracks.samples, 1'000, start) / kToneAmplitude, has_user, 0.1) << start.count();
   }
+}
+
+TEST_F(RecordingTest, ShowsThePointerOnItsMonitor) {
+  set_monitor_count(2);
+  recording_->add_pointer({10, 20}, kStartTime - 1s);
+  add_frame(0, 0ms);
+  add_frame(1, 0ms);
+  recording_->add_pointer({70, 30}, kStartTime + 150ms);
+  recording_->add_pointer({INT32_MIN, 30}, kStartTime + 250ms);
+  recording_->finish_recording(kStartTime + 1s);
+  EXPECT_THAT(read_file("call.mkv").pointer_events, ElementsAre("0 0+100 10,20", "0 100+100 10,20", "1 200+100 6,30"));
 }
 
 TEST_F(RecordingTest, NewLayoutAndRestartEachStartAnotherFile) {
