@@ -136,3 +136,19 @@ def test_divided_check_judges_every_session_and_keeps_its_results(start_scenario
     assert run_vuora("check", first.output_directory, check=False).returncode == first.process.returncode
     assert json.loads((first.output_directory / "summary.json").read_text()) == summary
     run_vuora("report", first.output_directory)
+
+
+@pytest.mark.parametrize("check", ["gathered", "divided"])
+def test_observers_run_on_several_hosts(start_scenario, tmp_path, check):
+    text = "duration_s = 6\ncluster.gateway_count = 3\nevents = [{at_s = 3, action = 'kill_gateway', gateway = 1}]"
+    text += format_group("watched", "gateway = 1\nobserver_count = 2", 3) + format_group(
+        "other", "observer_count = 1", 3
+    )
+    options = [*create_host_options(tmp_path, 3), f"--check={check}"]
+    first, *others = [start_scenario(text, *options, f"--host-index={index}") for index in range(3)]
+
+    first.wait_for_results()
+    assert [part.wait_for_exit() for part in others] == [0, 0]
+    summary = json.loads((first.output_directory / "summary.json").read_text())
+    shown_fps = {row["group"]: row["min_session_fps"] for row in summary["picture"]}
+    assert min(shown_fps["watched.observers"], shown_fps["other.observers"]) > 0
