@@ -46,10 +46,13 @@ With 4 observers each, on such a link, in a crash loop or frozen, the users keep
 - The desktop dropped an ended observer's flow at once. The closing client then caused another invitation, and a second join.
 - If a desktop and an observer both restarted, the frames between were `no_gateway` and not `desktop_restarted`.
 
-11 of the 2,000 seeds from 970,000,000,010,000 fail, against 7 of 2,000 without observers from 1,000,000,000. Eight break `pacing_rate`. Four of
-those were examined: each follows a fall in the user's link, and two fail without their observers too. Two failures are particular to observers:
+12 of the 2,000 seeds from 970,000,000,010,000 fail, against 7 of 2,000 without observers from 1,000,000,000. Eight break `pacing_rate`. Four of
+those were examined: each follows a fall in the user's link, and two fail without their observers too. Three failures are particular to observers:
 
 | Seed | Cause |
 | --- | --- |
 | 970,000,000,011,687 | An observer joins while 3 of 4 gateways are down. Its flow does not inherit the user's knowledge of them, and takes 2.9 s. |
 | 970,000,000,010,095 | A tunnelled observer loses a forced keyframe as `keyframe_too_large`, although its link could carry it. |
+| 970,000,000,011,911 | An observer on a link slower than the stream loses a granted keyframe, and waits a second interval. |
+
+The checker first exempted the 2 s after every grant. Those intervals joined, so it missed the last seed, and would have passed a picture that never returned.

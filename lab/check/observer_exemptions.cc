@@ -8,14 +8,14 @@ namespace {
 constexpr std::array kObserverPictureClauses{Clause::screen_refresh, Clause::resume_time, Clause::session_start,
                                              Clause::picture_age};
 
-/// Returns the periods from a frame that was not decoded until the capture of the next one that was.
-IntervalSet find_undecoded_periods(const SessionRecords& session) {
+/// Returns the periods from a frame without `flag` until the capture of the next one with it.
+IntervalSet find_periods_without(const SessionRecords& session, bool OutcomeRow::* flag) {
   std::vector<Interval> periods;
   for (const SessionRecords& monitor : session.get_monitors()) {
     bool is_open = false;
     for (const OutcomeRow& outcome : monitor.outcomes) {
       const CapturedRow* frame = monitor.find_frame(outcome.frame_index);
-      if (frame == nullptr || frame->size_bytes == 0 || is_open == !outcome.is_decoded) continue;
+      if (frame == nullptr || frame->size_bytes == 0 || is_open == !(outcome.*flag)) continue;
       is_open = !is_open;
       if (is_open) {
         periods.push_back({frame->capture_time, kEndOfTime});
@@ -27,25 +27,27 @@ IntervalSet find_undecoded_periods(const SessionRecords& session) {
   return IntervalSet(std::move(periods));
 }
 
-/// An observer that needs a keyframe within the interval after a grant has to wait for its end. One that keeps decoding
-/// has no exemption.
-void add_keyframe_waits(const SessionRecords& session, ExemptionList& list) {
+/// An observer that needs a keyframe within the interval after a grant has to wait for its end. A period has one such
+/// wait at its beginning, and one after each other exemption in it, so that further grants excuse no frozen picture.
+void add_keyframe_waits(const SessionRecords& session, Clause clause, const IntervalSet& periods, ExemptionList& list) {
   // The next grant's keyframe is captured within this time.
   constexpr Duration kMaxAnswerDelay = 250ms;
-  const IntervalSet undecoded_periods = find_undecoded_periods(session);
+  const bool is_share = clause == Clause::fair_share;
+  const Duration max_wait = promise::kObserverKeyframeInterval + (is_share ? kMaxAnswerDelay : 0ms);
+  const IntervalSet other_exemptions = list.find_intervals(clause);
   for (const ObserverGrantRow& grant : session.observer_grants) {
-    const Interval interval{grant.time, grant.time + promise::kObserverKeyframeInterval};
-    for (const Interval& period : undecoded_periods.find_intersecting(interval)) {
-      list.add_interval(Clause::fair_share, ExemptionReason::keyframe_interval,
-                        period.clip_to({interval.begin, interval.end + kMaxAnswerDelay}));
+    const Interval interval{grant.time, grant.time + max_wait};
+    for (const Interval& period : periods.find_intersecting(interval)) {
       // A grant that ends the period has made the observer wait for nothing.
-      if (period.begin <= interval.begin && period.end <= interval.begin + kMaxAnswerDelay) continue;
-      for (const Clause clause : kObserverPictureClauses) {
-        list.add_interval(clause, ExemptionReason::keyframe_interval, period.clip_to(interval));
+      if (!is_share && period.begin <= grant.time && period.end <= grant.time + kMaxAnswerDelay) continue;
+      std::vector start_times{period.begin};
+      for (const Interval& other : other_exemptions.find_intersecting(period)) start_times.push_back(other.end);
+      for (const Duration start_time : start_times) {
+        if (start_time >= interval.end || start_time + max_wait <= interval.begin) continue;
+        list.add_interval(clause, ExemptionReason::keyframe_interval,
+                          period.clip_to(interval).clip_to({start_time, start_time + max_wait}));
       }
     }
-    // A static screen's only frame may be late, and then needs a grant although it was decoded.
-    list.add_interval(Clause::screen_refresh, ExemptionReason::keyframe_interval, interval);
   }
 }
 
@@ -85,7 +87,6 @@ void add_observer_exemptions(const RunRecords& run, const SessionRecords& sessio
                              ExemptionList& list) {
   const std::optional<SessionId> user_id = session.plan.observed_session_id;
   if (!user_id) return;
-  add_keyframe_waits(session, list);
   for (const Exemption& row : user_list.get_rows()) {
     const bool is_interruption =
         row.reason == ExemptionReason::endpoint_fault || row.reason == ExemptionReason::link_below_promise;
@@ -99,6 +100,12 @@ void add_observer_exemptions(const RunRecords& run, const SessionRecords& sessio
                        run.groups[user.group_index].link.get_outages().get_intervals());
   }
   add_join_delays(user_list, user.start_time, list);
+  const IntervalSet undecoded_periods = find_periods_without(session, &OutcomeRow::is_decoded);
+  for (const Clause clause : {Clause::fair_share, Clause::resume_time, Clause::session_start, Clause::picture_age}) {
+    add_keyframe_waits(session, clause, undecoded_periods, list);
+  }
+  // A static screen's only frame may be late, and then needs a grant although it was decoded.
+  add_keyframe_waits(session, Clause::screen_refresh, find_periods_without(session, &OutcomeRow::is_shown), list);
   add_missing_outcomes(session, run.get_group(session), session.plan.stop_time < user.stop_time, list);
 }
 

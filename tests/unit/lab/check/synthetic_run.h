@@ -3,6 +3,7 @@
 #include <map>
 
 #include "lab/check/analysis.h"
+#include "lab/records/connection_rows.h"
 #include "lab/records/placement_rows.h"
 #include "lab/records/table_writer.h"
 #include "platform/text/text_file.h"
@@ -142,7 +143,8 @@ class SyntheticRun {
 
   TemporaryDirectory directory_;
   Tables<CapturedRow, OutcomeRow, SendRow, WireRow, RelayDropRow, MessageRow, ChannelRow, UplinkRow, LedgerRow,
-         EventRow, ProcessRow, RigDelayRow, HostLoadRow, HostTimeRow, TunnelUseRow, SessionHostRow, GatewayHostRow>
+         EventRow, ProcessRow, RigDelayRow, HostLoadRow, HostTimeRow, TunnelUseRow, SessionHostRow, GatewayHostRow,
+         ObserverGrantRow>
       tables_;
   std::map<std::uint32_t, std::int64_t> next_frame_indexes_;
 };
