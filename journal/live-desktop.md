@@ -1,0 +1,57 @@
+# The reference desktop: delay, monitors and recording
+
+## Problem
+
+`vuora-media` of 0.3.0 encoded an idle screen at 60 fps, and showed a keystroke 10 ms later than TigerVNC. The guess was that polling the screen caused both.
+Capture on damage fixed only the first: on a busy host, one run gave 1% of a core, but 23 ms against 19 before and TigerVNC's 9.5. Each keystroke still
+copied, converted, analyzed, converted back and drew the whole screen, and the viewer polled for input every 2 ms.
+
+## Delay
+
+x264 alone, for one changed macroblock on a 720p page of text, on one core:
+
+| Settings | ms |
+| --- | --- |
+| `superfast` | 3.6 |
+| With `mb_info` marking the unchanged macroblocks | 2.8 |
+| **And without weighted prediction** | 1.8 |
+| And without adaptive quantization, subpixel search or deblocking | 1.9-2.2 |
+| `ultrafast`, with `mb_info` | 2.0 |
+| A constant quantizer, which has no lookahead and no size limit | 1.6 |
+
+libavcodec does not pass `mb_info` on, so the encoder calls x264 itself. libyuv replaced libswscale, and converts only damaged macroblocks. They are compared
+with the previous picture, because programs redraw more than they change.
+
+x264 refills its buffer by frames. A film at 30 fps therefore got half of the target, unless frames in between refined pictures that were about to be replaced.
+Scaling the maximum rate by each frame's true interval fixes that.
+
+## Where the layout travels
+
+| Option | Verdict |
+| --- | --- |
+| A reliable channel | It can arrive before or after the frames that it describes, and observers have no channels. |
+| A header of our own before each frame | The payload would no longer be a stream that players and `receive` accept. |
+| **An SEI message in each keyframe** | Decoders skip it. As text it needs no emulation prevention. A change costs a keyframe on every monitor. |
+
+Resizing is off by default, because its made-up mode would blank a physical screen. One request lists all sizes, so it also adds and removes monitors.
+
+## Recording
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Container | Matroska, with a cluster synced every 500 ms. It plays without its index. | MP4 has no standard place for the pointer's subtitles. |
+| Video | The frames unchanged | Encoding again costs as much as the desktop's own encoder. |
+| Sound | Both voices mixed into one track without gaps | Players play one track, and a microphone that starts late would need a new file. |
+| Pointer | ASS subtitles at 10 Hz | Drawing it needs an encoder. |
+| Seeking | Only to the keyframes that losses and joins cause | A periodic request would blur the watched user's picture each time. |
+
+## The camera
+
+It goes through pipes. libavdevice would open V4L2 directly, but depends on OpenGL, PulseAudio and libavfilter. The desktop gets H.264 and no pictures, so the
+agent runs no decoder on a client's bytes.
+
+## Faults found by use
+
+- xterm hides the pointer with a blank cursor whose hotspot lies outside it. SDL refused it, and the wrong shape stayed.
+- The sender never sent the cursor's position, although the format was documented.
+- The benchmark first counted 11 fps for every build, because the video's frame counter was transparent and the probe read noise.
