@@ -76,11 +76,14 @@ class EndpointLoop::State {
     return true;
   }
 
-  /// Reads every socket, and then fires every timer that was due before. So neither starves the other in an overload,
-  /// which only lengthens these rounds.
+  /// Reads the input that has arrived so far, and then fires every timer that was due before. So neither starves the
+  /// other in an overload, which only lengthens these rounds. See journal/fleet-cost.md.
   void catch_up() {
     const Timestamp start_time = last_clock_reading_;
-    read_input(1h, kCatchUpEventsPerEndpoint * (drivers_.size() + 1));
+    for (std::size_t count = 0; count <= drivers_.size(); ++count) {
+      read_input(1h, kCatchUpEventsPerEndpoint);
+      if (!may_have_input_ || (count > 0 && environment_.read_position > start_time)) break;
+    }
     while (get_next_timeout() <= start_time) fire_first_timer(read_clock());
     has_paused_ = false;
   }

@@ -221,7 +221,7 @@ class AsioConnection final : public SocketConnection,
         has_lost_acknowledgments_ = false;
         if (address_change_detector_) address_change_detector_->record_stream_arrival();
         if (std::exchange(is_first_record, false) && datagram_watcher_ && role_ == Role::client) {
-          has_udp_arrival = deliver_datagrams();
+          has_udp_arrival = deliver_datagrams().has_value();
           socket_drop_count_ = datagram_socket_->get_drop_count();
         }
         if (owner_ != nullptr) {
@@ -248,22 +248,25 @@ class AsioConnection final : public SocketConnection,
   }
 
   void read_datagrams() {
-    if (deliver_datagrams()) read_tunnel();
+    if (const std::optional<Timestamp> arrival_time = deliver_datagrams()) {
+      environment_.read_position = *arrival_time;
+      read_tunnel();
+    }
     wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioConnection::read_datagrams);
   }
 
-  /// Returns whether there were any.
-  bool deliver_datagrams() {
-    bool has_arrival = false;
+  /// Returns the arrival time of the first, if there were any.
+  std::optional<Timestamp> deliver_datagrams() {
+    std::optional<Timestamp> first_arrival_time;
     ConnectionOwner& owner = *owner_;
-    datagram_socket_->receive_datagrams([this, &has_arrival](const DatagramArrival& arrival, Timestamp now) {
-      has_arrival = true;
+    datagram_socket_->receive_datagrams([&](const DatagramArrival& arrival, Timestamp now) {
+      if (!first_arrival_time) first_arrival_time = arrival.arrival_time;
       if (address_change_detector_) address_change_detector_->record_arrival();
       environment_.max_read_delay = std::max(environment_.max_read_delay, now - arrival.arrival_time);
       if (owner_ != nullptr) owner_->get_endpoint().handle_datagram(connection_handle_, arrival, now);
     });
     owner.update_timer();
-    return has_arrival;
+    return first_arrival_time;
   }
 
   ConnectionEnvironment& environment_;

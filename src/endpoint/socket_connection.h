@@ -11,6 +11,9 @@ struct ConnectionEnvironment {
   MutableByteView stream_scratch;
   std::size_t closing_connection_count = 0;  // Closed connections that are still sending their last messages.
   Duration max_read_delay{};  // The longest wait of a datagram in its socket, since the loop reset this value.
+  /// The arrival of the first datagram that the latest ready socket had. Sockets are read in the order in which they
+  /// became ready, so no earlier input is unread.
+  Timestamp read_position = Timestamp::min();
   std::function<void()> prepare_send = [] {};                        // See EndpointLoop::set_send_handler.
   std::function<void(const std::string&, ByteView)> handle_discard;  // See EndpointLoop::set_discard_handler.
 };
