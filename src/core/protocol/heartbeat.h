@@ -19,7 +19,9 @@ inline constexpr Duration kProbeHeartbeatInterval = 50ms;
 
 /// On a path with a longer round trip, a new connection takes so much of promise 5's 2 s that detection must be faster.
 inline constexpr Duration kLongRoundTrip = 100ms;
-/// On such a path, the search for another gateway starts when an echo is this late: two heartbeats have then failed.
+/// Up to this round trip, a session that has lost its standby too still resumes with time to spare.
+inline constexpr Duration kShortRoundTrip = 50ms;
+/// On a long path, the search for another gateway starts when an echo is this late: two heartbeats have then failed.
 inline constexpr Duration kEarlySearchTimeout = 200ms;
 
 [[nodiscard]] constexpr Duration get_primary_heartbeat_interval(Duration round_trip) {

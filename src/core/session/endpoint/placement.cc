@@ -15,10 +15,10 @@ constexpr Duration kStandbyDelaySpread = 500ms;
 // After a gateway's failure, the survivors' sessions replace their standbys at random times, this far apart on average.
 constexpr Duration kStandbyDialInterval = 3ms;
 constexpr Duration kMaxStandbyDialSpread = 3s;
-// On a gateway with more sessions than this, they first leave the CPU time to the resuming ones, and take longer.
+// On a gateway with more sessions than this, the dials that can wait leave the CPU time to the resuming sessions.
 constexpr std::uint32_t kMinCrowdedSessionCount = 500;
-constexpr Duration kCrowdedStandbyDelay = 1500ms;
-constexpr Duration kCrowdedStandbyDialSpread = 8s;
+constexpr Duration kMinCrowdDelay = 1500ms;
+constexpr Duration kCrowdDelaySpread = 8s;
 // The keyframes after a failover congest a gateway for less time.
 constexpr Duration kMinCongestionDuration = 1s;
 // On a gateway with this many sessions, one that has a standby replaces it only after a while, and at a random time.
@@ -101,9 +101,22 @@ Duration Placement::compute_dial_delay(Duration spread) const { return from_seco
 void Placement::delay_standby(const DesktopSideConnection& primary, Timestamp now) {
   if (now < replacement_dial_time_ + kMaxStandbyDialSpread) return;
   const std::uint32_t session_count = std::max(primary.get_gateway_health().session_count, rest_session_count_);
-  replacement_dial_time_ = now + (session_count > kMinCrowdedSessionCount
-                                      ? kCrowdedStandbyDelay + compute_dial_delay(kCrowdedStandbyDialSpread)
-                                      : compute_dial_delay(session_count * kStandbyDialInterval));
+  const Duration spread = std::min(session_count * kStandbyDialInterval, kMaxStandbyDialSpread);
+  replacement_dial_time_ = now + std::max(compute_crowd_delay(session_count), compute_dial_delay(spread));
+}
+
+Duration Placement::compute_crowd_delay(std::uint32_t session_count) const {
+  if (session_count <= kMinCrowdedSessionCount || client_round_trip_ > kShortRoundTrip) return {};
+  return kMinCrowdDelay + compute_dial_delay(kCrowdDelaySpread);
+}
+
+bool Placement::is_client_silent_everywhere(const DesktopSideConnection* primary, Timestamp now) const {
+  const auto has_idle_client = [&](const DesktopSideConnection& connection) {
+    return &connection != primary && connection.has_client() &&
+           !connection.has_delivered_since(now - kUrgentReadyTimeout);
+  };
+  return primary != nullptr && primary->has_client() && !primary->is_reported_failed(now) &&
+         connections_.find_connection(has_idle_client) != nullptr;
 }
 
 Placement::Decision Placement::choose_gateways(const DesktopSideConnection* primary,
@@ -123,7 +136,10 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
   DesktopSideConnection* standby = find_standby(primary, move_cause, now);
   const bool has_standby = standby != nullptr || (move_cause && is_planned_move(*move_cause) &&
                                                   find_standby(primary, std::nullopt, now) != nullptr);
-  const SearchPlan plan = update_search(move_cause, has_standby, now);
+  SearchPlan plan = update_search(move_cause, has_standby, now);
+  // The client's own host or network is far more likely to have failed than its paths to exactly these gateways.
+  if (move_cause == MoveCause::client_report && search_start_time_ && is_client_silent_everywhere(primary, now))
+    plan.may_dial = now >= *search_start_time_ + compute_crowd_delay(rest_session_count_);
   DesktopSideConnection* top_connection = nullptr;
   const SearchResult result = search_gateways(plan, primary, move_cause, top_connection, now);
   if (move_cause || primary == nullptr || !has_standby || result.viable_count < plan.required_count) {
@@ -150,7 +166,7 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
       (need == ReferralNeed::slot && now - search_start_time_.value_or(now) >= kSlotSearchTimeout);
   const bool is_fleet_full = move_cause && has_searched &&
                              (result.viable_count == 0 || need == ReferralNeed::future_slot) && lacks_slot_offer();
-  continue_long_search(is_fleet_full && has_client(), now);
+  if (plan.may_dial) continue_long_search(is_fleet_full && has_client(), now);
   return {
       .has_standby = has_standby, .is_fleet_full = is_fleet_full, .knows_free_slot = referrals_.knows_future_slot()};
 }

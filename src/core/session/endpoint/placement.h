@@ -62,6 +62,10 @@ class Placement {
   [[nodiscard]] Duration compute_standby_lifetime(std::uint32_t session_count) const;
   /// Returns this session's fixed fraction of `spread`.
   [[nodiscard]] Duration compute_dial_delay(Duration spread) const;
+  /// Returns by how much a dial that can wait is delayed. It is 0 unless the primary has very many sessions.
+  [[nodiscard]] Duration compute_crowd_delay(std::uint32_t session_count) const;
+  /// Returns whether `primary` and a standby both answer, and neither hears the client.
+  [[nodiscard]] bool is_client_silent_everywhere(const DesktopSideConnection* primary, Timestamp now) const;
   void record_impairments(Timestamp now);
   /// Returns the ready connection other than `primary` whose gateway is the best destination of a move for
   /// `move_cause`.

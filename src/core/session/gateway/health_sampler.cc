@@ -166,7 +166,7 @@ IdlePlan HealthSampler::plan_idle_traffic(const PathStatus& path, Duration round
         get_standby_heartbeat_interval(kTotalStandbyHeartbeatInterval * health.get_session_count());
     // A gateway without active sessions tests itself through its standbys.
     const bool is_tested = is_suspect && health.get_active_count() <= kMaxSparseSessionCount;
-    return {interval > kStandbyHeartbeatInterval && !is_tested ? interval : 0ns};
+    return {interval > kStandbyHeartbeatInterval && !is_tested && round_trip <= kShortRoundTrip ? interval : 0ns};
   }
   const bool is_static = now >= busy_time_ + kMinStaticDuration;
   // A tunnel's failure takes longer to detect, and TCP hides its losses.
