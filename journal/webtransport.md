@@ -81,3 +81,40 @@ Debian 13 patches it. Its assertions stay enabled.
 
 With the library instrumented too, `quic_frames` then ran 310,000 handshakes with changed frames, and `quic_packet` 5.6 million
 packets, with no finding.
+
+## Measurements
+
+`docs/browser.md` has the ranges. The three runs, in order, beside the WebSocket's of 260d880:
+
+| Case | Native | WebTransport | WebSocket |
+| --- | --- | --- | --- |
+| 25 Mbps at 2% loss: Mbps | 25, 25, 25 | 25, 25, 25 | 6.9-13.4 |
+| The same: p99, ms | 9.4, 9.4, 9.3 | 17.5, 14.8, 14.7 | 83-89 |
+| The same: p50, ms | 9.1, 9.0, 9.0 | 10.9, 10.8, 10.7 | |
+| The same: the link's bytes over the ledger's | 1.0001 | 1.0001 | 1.08-1.09 |
+| 12 Mbps at 2% loss: p99, ms (WebRTC: 42, 49, 60) | 31, 33, 12 | 21, 35, 34 | 76-79 |
+| Steps: Mbps | 11.3, 11.1, 11.2 | 10.0, 9.5, 11.9 | 6.0-11.4 |
+| Steps: time to regain the rate, s | 5.6, 6.0, 5.8 | 7.6, 8.8, 2.3 | 2.8 to never |
+| Steps: p99, ms | 135, 158, 158 | 185, 140, infinite | Infinite |
+| Kill: freeze, ms | 88, 88, 88 | 105, 106, 106 | 81-84 |
+| Kill: p99, ms | 10, 13, 12 | 17, 14, 15 | 72-86 |
+| 200 sessions: CPU, browser over native | | 1.53, 1.56, 1.71 | 1.81-1.96 |
+| 200 sessions: p99, ms | 3.0, 3.0, 3.0 | Infinite, 48, 14 | 6.0-9.7 |
+| 400 mixed: worst second, % of the native mean | | 54, 62, 89 | 73-94 |
+| 400 mixed: Mbps of all sessions | | 406, 475, 455 | 433-504 |
+
+- **Wire bytes.** The link's count includes the TCP stream. `test_wire_bytes.py` finds the UDP packets equal to the ledger, to the byte.
+- **The p99 at 2% loss** misses by 0.3 to 3.1 ms. The browser adds 1.5 ms to the median on any link. A page has no kernel timestamps, and the rate
+  controller saw a timing error of 1 to 4 ms against 0.1 to 0.5 ms. How much of the tail that causes was not traced.
+- **At 12 Mbps** the native client misses half of WebRTC's p99 in two runs too. About 1% of the frames probably wait for a retransmission, so the p99 jumps.
+- **Steps.** The time to regain the rate decides the mean. The native client took 2.9 and 8.9 s in two other runs. In the slow runs that were
+  logged, of both clients, `RiseTester` never started.
+- **The kill** loses five frames in place of four. It was not traced.
+- **Many sessions.** The browsers share the gateway's VM, and their results follow its wait for the host's processors: 61, 29 and 9 s.
+  A page gets each datagram as an event, and a WebSocket a whole burst, so they probably lacked CPU time. The mean payload of 96.6% is
+  near the 97.2% that equal wire shares give. The worst second needs browsers on another host.
+- **Firefox 153** showed 24.8 Mbps at 2% loss, with a p99 of 78 ms, in one run on an overloaded machine. Safari was not tried.
+
+The lab's clients do not speak QUIC, so these runs have no `vuora check`. In a simulator that was patched to give every client
+the 40 bytes and the empty datagrams, 2 of 1,000 ordinary seeds and 9 of 1,000 difficult ones failed, against 2 and 4 without. All 20,000
+difficult seeds fail at 0.7% without it. The clauses were `pacing_rate`, `picture_age`, `fair_share` and `no_starvation`.
