@@ -35,7 +35,7 @@ def test_login_shows_the_users_desktop_and_renews_its_token(fleet, browser, star
     session_ids = set()
     for _ in range(2):  # The second login takes over the first one's session.
         browser.driver.get(f"http://ada:right@{address}/login")
-        browser.wait_for_color(GREEN)
+        browser.wait_for_color(GREEN, 300, 200)  # The pointer is drawn in the middle.
         session_ids.update(session["session_id"] for session in gateway.call_api("GET", "/v1/sessions")["sessions"])
         browser.driver.get("about:blank")
     assert len(session_ids) == 1
