@@ -39,6 +39,9 @@ struct PeerMessage {
 /// with its frames. The gateway repeats these and its own to the client until ClientStatus passes them, and copies
 /// its own to the desktop.
 struct LossNotice {
+  /// The limit of a gateway's notice to the desktop.
+  static constexpr std::uint32_t kMaxDiscardedFrameCount = 32;
+
   FrameIndex first_index = 0;
   std::uint32_t frame_count = 0;
   LossReason reason = LossReason::unknown;

@@ -10,9 +10,10 @@ namespace {
 /// The weight of one update in the means, which then span a few waves of keyframes.
 constexpr double kLoadSampleWeight = 0.3;
 /// Pressure is the utilization, which ends at 1, plus what tells a severe shortage from a slight one: the wait in the
-/// sockets as a fraction of this delay, and the saturation beyond this fraction.
+/// sockets as a fraction of this delay, and the saturation beyond this fraction, with this weight.
 constexpr Duration kSevereInputDelay = 30ms;
-constexpr double kSevereSaturation = 0.7;
+constexpr double kSevereSaturation = 0.9;
+constexpr double kSaturationWeight = 3;
 /// Above this pressure, a limit begins, and a wave of keyframes would wait.
 constexpr double kOverloadPressure = 0.97;
 /// The first target leaves slack for bursts. Once the heavy flows' frame rate is at its minimum, a lower share saves
@@ -21,8 +22,16 @@ constexpr double kMinTargetPressure = 0.9;
 constexpr double kMaxTargetPressure = 1;
 
 /// The relative change of the share in one update, for each unit of pressure, and its largest fall.
-constexpr double kShareGain = 0.2;
+constexpr double kShareRiseGain = 0.4;
+constexpr double kShareFallGain = 0.2;
 constexpr double kMinShareStep = 0.88;
+/// Once the heavy flows' frame rate is at its minimum, a lower share saves little CPU time. With the first gain, each
+/// burst would leave it far lower than needed.
+constexpr double kLowShareFallGain = 0.06;
+/// The light flows' frame rate changes the load most, and would oscillate with the first gain.
+constexpr double kLightRiseGain = 0.15;
+/// Pressure beyond this lowers the pacing rate at once, and only until the sockets are read.
+constexpr double kBacklogPressure = 1.2;
 /// The fewer flows are heavy, the less their share changes the load, so an update takes up to this many steps.
 constexpr double kMaxShareStepCount = 5;
 /// Under overload, the limit is at most this multiple of the sent rate, unless the share already limits frame rates.
@@ -76,7 +85,7 @@ void FlowMix::operator+=(const FlowMix& other) {
 void CpuLimiter::update_limits(const CpuObservation& observation, Timestamp now) {
   const auto& [utilization, worst, sent_rate, flows] = observation;
   const double pressure = utilization + std::min(to_seconds(worst.input_delay) / to_seconds(kSevereInputDelay), 1.0) +
-                          std::max(worst.saturated_fraction - kSevereSaturation, 0.0);
+                          (std::max(worst.saturated_fraction - kSevereSaturation, 0.0) * kSaturationWeight);
   mean_pressure_ += (pressure - mean_pressure_) * kLoadSampleWeight;
   mean_sent_rate_ = mean_sent_rate_ + (sent_rate - mean_sent_rate_) * kLoadSampleWeight;
   update_session_start_time(worst, now);
@@ -86,7 +95,9 @@ void CpuLimiter::update_limits(const CpuObservation& observation, Timestamp now)
     frame_rate_limits_ = {};
     return;
   }
-  const WireRate rate = get_light_rate(flows) + std::max(*share_, kMinCpuShare) * get_heavy_count(flows);
+  const double backlog_pressure = std::max(std::min(mean_pressure_, pressure) - kBacklogPressure, 0.0);
+  const WireRate share = std::max(*share_ / (1 + backlog_pressure), kMinCpuShare);
+  const WireRate rate = get_light_rate(flows) + share * get_heavy_count(flows);
   const double unresponsive_majority =
       (2 * static_cast<double>(flows.unresponsive_count)) - static_cast<double>(flows.get_count());
   rate_limit_ = std::min(std::max(rate, kMinUnresponsiveShare * unresponsive_majority), max_rate_);
@@ -107,12 +118,16 @@ void CpuLimiter::update_share(const FlowMix& flows, double pressure, Timestamp n
   const double target = std::lerp(kMinTargetPressure, kMaxTargetPressure, depth);
   // The mean stays high for a while after a backlog has ended, which must not lower the share further.
   const double slack = target - std::min(mean_pressure_, std::max(pressure, target));
-  const double step = std::max(1 + (kShareGain * slack), kMinShareStep);
-  const double step_count = static_cast<double>(flows.get_count()) / static_cast<double>((2 * flows.heavy_count) + 1);
-  WireRate share =
-      *share_ > kMinCpuShare
-          ? std::max(*share_ * std::pow(step, std::clamp(step_count, 1.0, kMaxShareStepCount)), kMinCpuShare)
-          : std::max(*share_ * step, kMinCpuShare * (kMinFrameRate / kFullFrameRate));
+  const double step_count =
+      std::clamp(static_cast<double>(flows.get_count()) / static_cast<double>((2 * flows.heavy_count) + 1), 1.0,
+                 kMaxShareStepCount);
+  const bool limits_light_flows = *share_ <= kMinCpuShare;
+  const double fall_gain = *share_ > min_frame_rate_share ? kShareFallGain : kLowShareFallGain;
+  const double step =
+      slack > 0 && limits_light_flows
+          ? 1 + (kLightRiseGain * slack)
+          : std::pow(std::max(1 + ((slack > 0 ? kShareRiseGain : fall_gain) * slack), kMinShareStep), step_count);
+  WireRate share = std::max(*share_ * step, kMinCpuShare * (limits_light_flows ? kMinFrameRate / kFullFrameRate : 1));
   // A lower share would not shorten a burst of handshakes.
   if (now < session_start_time_) share = std::max(share, std::min(*share_, min_frame_rate_share));
   share_ = share > compute_unlimited_share(max_rate_, flows) ? std::nullopt : std::optional(share);

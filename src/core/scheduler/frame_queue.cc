@@ -13,12 +13,19 @@ constexpr Duration kStallMargin = 45ms;
 constexpr Duration kReplacementMargin = 20ms;
 /// A share varies by less than this within a deadline.
 constexpr double kMaxRequestedRateRatio = 1.15;
+/// A planned frame can borrow up to this multiple of the share; see LeadPlanner.
+constexpr double kMaxBorrowedRateRatio = 1.3;
 /// A frame behind others may count on this much more service than a new one; see LeadPlanner.
 constexpr Duration kQueuedFrameAllowance = 12ms;
 /// A planned flow discards useful frames only for a recovery frame that would then finish with this margin.
 constexpr Duration kPlannedReplacementMargin = 15ms;
 /// More than a 1,000 Hz encoder produces within the deadline.
 constexpr std::size_t kMaxFrameCount = 256;
+
+/// Requesting a frame that has no chance would only cost the CPU time of reading it.
+bool is_futile_request(const Frame& frame, WireRate required_rate, WireRate rate) {
+  return frame.offered_size > 0 && required_rate > rate * kMaxRequestedRateRatio;
+}
 
 }  // namespace
 
@@ -88,8 +95,7 @@ bool FrameQueue::replaces_started_frame(const Entry& keyframe, const ServiceFore
   if (forecast.started_size == WireBytes{} || forecast.started_size / forecast.rate <= started_time_left) return false;
   // If the forecast is against both frames, the one that needs the lower rate has the better chance.
   const WireRate required_rate = keyframe.size / (keyframe.frame.send_deadline - forecast.now);
-  // Requesting a frame that has no chance either would only cost the CPU time of reading it.
-  if (keyframe.frame.offered_size > 0 && required_rate > forecast.rate * kMaxRequestedRateRatio) return false;
+  if (is_futile_request(keyframe.frame, required_rate, forecast.rate)) return false;
   return required_rate <= forecast.rate ||
          forecast.started_size / required_rate > started_time_left + kReplacementMargin;
 }
@@ -187,7 +193,10 @@ void FrameQueue::admit_planned_recovery_frame(const Entry& entry, const ServiceF
     discard_frames(LossReason::superseded, now, entries_[useful.entry_count].frame.descriptor.index);
   }
   // Of two frames that may both expire, the one that needs the lower rate has the better chance.
-  if (plan.is_started_frame_rejected && forecast.started_size > entry.size / time_left * (started_deadline_ - now)) {
+  const WireRate required_rate = entry.size / time_left;
+  if (plan.is_started_frame_rejected &&
+      !is_futile_request(entry.frame, required_rate, plan.rate * kMaxBorrowedRateRatio) &&
+      forecast.started_size > required_rate * (started_deadline_ - now)) {
     observer_.abandon_started_frame(started_index_, LossReason::superseded, now);
     return;
   }

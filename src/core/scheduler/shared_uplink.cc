@@ -13,6 +13,8 @@ constexpr Duration kMaxConcurrentTurnDuration = 1250us;
 constexpr Duration kMaxTurnDurationAtShare = 13ms;
 /// The same while the workers lack CPU time. A frame of the mean size then takes one send, not two.
 constexpr Duration kMaxBatchedTurnDuration = 28ms;
+/// An encoder that obeys its target is then not backlogged, and its frame at 15 fps takes one send.
+constexpr Duration kMaxAdaptiveTurnDuration = 70ms;
 
 /// Returns the 5 ms burst ceiling, less the urgent overdraft and two turns of at least a datagram for each shard.
 Duration compute_max_burst(WireRate uplink_rate, Duration turn_duration, std::size_t shard_count) {
@@ -148,8 +150,9 @@ WireBytes SharedUplink::get_max_turn_size() const {
   return uplink_limit_.load(std::memory_order_relaxed) / UplinkPacer::kPacingFraction * turn_duration_;
 }
 
-WireBytes SharedUplink::get_turn_size(WireRate storm_share) const {
-  const Duration duration = is_batching() ? kMaxBatchedTurnDuration : kMaxTurnDurationAtShare;
+WireBytes SharedUplink::get_turn_size(WireRate storm_share, bool is_adaptive) const {
+  const Duration batched_duration = is_adaptive ? kMaxAdaptiveTurnDuration : kMaxBatchedTurnDuration;
+  const Duration duration = is_batching() ? batched_duration : kMaxTurnDurationAtShare;
   return std::min(get_max_turn_size(), storm_share * duration);
 }
 

@@ -170,6 +170,13 @@ void FrameSender::flush_frames(Timestamp now) {
 }
 
 void FrameSender::handle_gateway_notice(const LossNotice& notice, bool has_flow, Timestamp now) {
+  // An interruption may have given only some of the frames another reason.
+  for (std::uint32_t offset = 0; offset < std::min(notice.frame_count, LossNotice::kMaxDiscardedFrameCount); ++offset) {
+    handle_discarded_frame({notice.first_index + offset, 1, notice.reason, notice.monitor_id}, has_flow, now);
+  }
+}
+
+void FrameSender::handle_discarded_frame(const LossNotice& notice, bool has_flow, Timestamp now) {
   if (!has_flow && undelivered_index_ && notice.first_index >= epoch_start_index_) {
     undelivered_index_ = std::min(*undelivered_index_, notice.first_index);
   }

@@ -86,6 +86,7 @@ class FrameSender {
                                                            const FrameDescriptor& descriptor) const;
   [[nodiscard]] std::uint32_t compute_reference_distance(const EncodedFrame& frame) const;
   void send_losses(FrameIndex first_index);
+  void handle_discarded_frame(const LossNotice& notice, bool has_flow, Timestamp now);
   void send_oldest_frame(Timestamp now);
   void send_frame(const FrameDescriptor& descriptor, std::optional<LossReason> loss_reason, ByteView payload,
                   Timestamp now);

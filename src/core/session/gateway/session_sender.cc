@@ -69,7 +69,8 @@ WireBytes SessionSender::get_turn_size(const VideoFlow* flow) const {
   const SharedUplink& uplink = context_.core.get_uplink();
   const WireBytes size = uplink.get_turn_size(
       flow != nullptr ? flow->get_share().get_storm_share(peers_.get_desktop()->stream.get_weight())
-                      : uplink.get_shares().get_storm_share(1));
+                      : uplink.get_shares().get_storm_share(1),
+      flow != nullptr && !flow->get_encoder().is_unresponsive());
   return size / token_limit_.get_rate() > kTokenLimitDepth ? token_limit_.get_rate() * kTokenLimitDepth : size;
 }
 

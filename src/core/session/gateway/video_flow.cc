@@ -31,6 +31,8 @@ constexpr double kSpareServiceGain = 1.5;
 constexpr Duration kFrameCreditDuration = 50ms;
 /// Reading a smaller frame costs less CPU time than an offer and a request.
 constexpr WireBytes kMinFrameCredit{64'000};
+/// The deltas of a storm whose keyframes do not fit the share are discarded, so a gateway without CPU time reads none.
+constexpr PayloadBytes kUnfitStormCredit{2'000};
 /// The scheduler's credit for a blocked flow covers a request of this duration.
 constexpr Duration kMaxRequestDelay = 25ms;
 /// Longer than the deltas behind a recovery frame wait for it.
@@ -56,6 +58,18 @@ DiscardCause get_discard_cause(LossReason reason) {
       return DiscardCause::frame_too_large;
     default:
       return DiscardCause::connection_closed;  // The gateway gives every other reason only when it closes the flow.
+  }
+}
+
+/// Each notice costs a datagram, and a storm discards most of its frames.
+void append_notice(std::vector<LossNotice>& notices, const LossNotice& notice) {
+  LossNotice* const last = notices.empty() ? nullptr : &notices.back();
+  if (last != nullptr && last->get_end_index() == notice.first_index && last->reason == notice.reason &&
+      last->monitor_id == notice.monitor_id &&
+      last->frame_count + notice.frame_count <= LossNotice::kMaxDiscardedFrameCount) {
+    last->frame_count += notice.frame_count;
+  } else {
+    notices.push_back(notice);
   }
 }
 
@@ -345,7 +359,7 @@ void VideoFlow::report_losses(Timestamp now) {
     const LossNotice notice = *oldest;
     unreported_losses_.erase(oldest);
     notices_.add_notice(notice, notice.first_index < current_frame_index_ ? now : now + kNoticeBatchDelay);
-    desktop_notices_.push_back(notice);
+    append_notice(desktop_notices_, notice);
     queue_.invalidate_frame(notice.first_index, now);
   }
   if (desktop_notices_.size() >= kMaxDesktopNoticeCount) send_desktop_notices();
@@ -452,6 +466,10 @@ FlowControl VideoFlow::take_flow_control(Timestamp now) {
     control.frame_credit = {std::max(share * kFrameCreditDuration, kMinFrameCredit).count};
   } else if (context_.core.get_uplink().is_batching() && min_ingest_delay_ < kMaxRequestDelay) {
     control.frame_credit = limiter_.get_frame_credit();
+  }
+  if (control.frame_credit.count > 0 && context_.core.get_uplink().is_batching() &&
+      encoder_.get_admission().is_recurring(now) && keyframe_timing_.has_large_keyframes(share, now)) {
+    control.frame_credit = kUnfitStormCredit;
   }
   control.batch_delays = limiter_.select_limit(context_.core.get_uplink().get_frame_rate_limits());
   return control;

@@ -71,6 +71,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] bool has_urgent_update() const { return encoder_.has_urgent_rate_target(); }
   [[nodiscard]] const FlowShare& get_share() const { return share_; }
   [[nodiscard]] WireRate get_fair_share() const { return share_.get_fair_share(desktop_.get_weight()); }
+  [[nodiscard]] const EncoderControl& get_encoder() const { return encoder_; }
   [[nodiscard]] EncoderControl& get_encoder() { return encoder_; }
   void list_hot_memory(SessionMemory& memory) const {
     memory.visit.add_range(this, sizeof(*this) - sizeof(ReferenceTracker) + sizeof(FrameIndex));

@@ -102,7 +102,7 @@ TEST(KnownLimitsTest, KnownBugCpuShortageBreaksFairShare) {
     adaptive = false
     link = { capacity_mbps = 2000 })";
   std::vector<std::string> failures;
-  for (int seed = 1; seed <= 4 && failures.empty(); ++seed)
+  for (int seed = 1; seed <= 32 && failures.empty(); ++seed)
     failures = SimulatedRun("seed = " + std::to_string(seed) + scenario).get_failures();
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(failures, testing::IsEmpty()), "fair_share: broken");
 }
