@@ -147,6 +147,7 @@ COMMAND_SECTIONS = {
     "floor_simulated": "benchmarks/floor.py --command 'simulate --threads 8'",
     "floor": "benchmarks/floor.py --command run --run-count $RUN_COUNT",
     "commands": "scripts/setup --no-build test && benchmarks/command_times.py --run-count $RUN_COUNT",
+    "gateway_cost": "for run in $(seq $RUN_COUNT); do benchmarks/gateway_cost.py; done",
     "cpu_shortage": "for run in $(seq $RUN_COUNT); do benchmarks/cpu_shortage.py; done",
     "frame_cost": "benchmarks/frame_cost.py && benchmarks/frame_cost.py --trace call_center",
     "security_cost": "for run in $(seq $RUN_COUNT); do build/benchmarks/security_cost; done",

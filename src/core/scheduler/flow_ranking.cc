@@ -150,7 +150,9 @@ void FlowRanking::update_planner(FlowId flow_id, const FlowState& state) {
         state.flow_class == FlowClass::background || state.flow_class == FlowClass::path_limited) {
       return;
     }
-    flow.planner = std::make_unique<LeadPlanner>(flow.tag, reference_);
+    // An account can be overloaded while the uplink is not.
+    const bool is_onset = state.account == nullptr && !uplink_.is_overloaded();
+    flow.planner = std::make_unique<LeadPlanner>(flow.tag, reference_, is_onset);
     planned_flow_ids_.push_back(flow_id);
   }
   flow.flow_class = state.flow_class;

@@ -25,8 +25,8 @@ constexpr double kBorrowingFraction = 0.12;
 
 }  // namespace
 
-LeadPlanner::LeadPlanner(VirtualTime tag, const LeadReference& reference)
-    : taken_lead_(tag - reference.virtual_time), window_(get_lead(tag, reference), reference.now) {}
+LeadPlanner::LeadPlanner(VirtualTime tag, const LeadReference& reference, bool is_onset)
+    : taken_lead_(tag - reference.virtual_time), window_(get_lead(tag, reference), reference.now, is_onset) {}
 
 void LeadPlanner::set_frame(const StartedFrame& frame, std::uint32_t weight) {
   if (std::exchange(deadline_, frame.deadline) != frame.deadline) verdict_ = Verdict::none;

@@ -19,7 +19,8 @@ struct LeadReference {
 /// lends service. The flow's ShareWindow overrides both; see journal/whole-frames.md.
 class LeadPlanner {
  public:
-  LeadPlanner(VirtualTime tag, const LeadReference& reference);
+  /// See ShareWindow for `is_onset`.
+  LeadPlanner(VirtualTime tag, const LeadReference& reference, bool is_onset);
 
   void set_frame(const StartedFrame& frame, std::uint32_t weight);
   /// Records service that the flow's tag omits, because tokens paid for it.

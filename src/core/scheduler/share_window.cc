@@ -11,13 +11,18 @@ constexpr Duration kMaxSurplus = 50ms;
 constexpr std::int64_t kLookaheadStepCount = 2;
 /// A window counts as backlogged from up to a frame's deadline before a large backlog; see journal/storm-start.md.
 constexpr Duration kEarlierWindowSpan = 250ms;
+/// The mean lead absorbs the surplus of a storm's first flows, which then seem to fall behind when they only repay it.
+/// So a window that starts this soon after the backlog has no limit on its deficit.
+constexpr Duration kOnsetDuration = 60ms;
 /// A lead that would break the first window is repaid as late as this fraction of the share permits.
 constexpr double kRepaymentFraction = 0.5;
 
 }  // namespace
 
-ShareWindow::ShareWindow(VirtualTime lead, Timestamp now)
-    : first_step_((now - kEarlierWindowSpan).time_since_epoch() / kStep), step_(now.time_since_epoch() / kStep) {
+ShareWindow::ShareWindow(VirtualTime lead, Timestamp now, bool is_onset)
+    : first_step_((now - kEarlierWindowSpan).time_since_epoch() / kStep),
+      first_deficit_step_(is_onset ? (now + kOnsetDuration).time_since_epoch() / kStep : first_step_),
+      step_(now.time_since_epoch() / kStep) {
   leads_.fill(lead);
 }
 
@@ -38,7 +43,8 @@ LeadRange ShareWindow::compute_range(WireRate share, Duration delay) const {
   }
   LeadRange range;
   for (std::int64_t step = std::max(start_step, first_step_); step <= last_step; ++step) {
-    range.min = std::max(range.min, get_lead(step) - compute_service(share, kMaxDeficit));
+    if (step >= first_deficit_step_)
+      range.min = std::max(range.min, get_lead(step) - compute_service(share, kMaxDeficit));
     range.max = std::min(range.max, get_lead(step) + max_surplus);
   }
   if (range.min > range.max) range.min = range.max = (range.min + range.max) / 2;

@@ -22,7 +22,8 @@ class ShareWindow {
   }
 
   /// The flow had `lead` for a short time before `now` too. Windows that start earlier set no limit.
-  ShareWindow(VirtualTime lead, Timestamp now);
+  /// `is_onset` is whether the backlog may be among the first of an overload.
+  ShareWindow(VirtualTime lead, Timestamp now, bool is_onset);
 
   void record_lead(VirtualTime lead, Timestamp now);
   /// Returns the leads that the flow may have `delay` after the last record. `share` is per unit of weight.
@@ -36,6 +37,7 @@ class ShareWindow {
   }
 
   std::int64_t first_step_;
+  std::int64_t first_deficit_step_;
   std::int64_t step_;
   std::array<VirtualTime, kStepCount + 1> leads_{};
 };

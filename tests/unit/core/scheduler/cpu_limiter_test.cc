@@ -82,6 +82,27 @@ TEST_F(CpuLimiterTest, EveryLimitEndsWithShortage) {
   EXPECT_EQ(sessions_.get_limit(), SessionLimiter::kNoLimit);
 }
 
+TEST_F(CpuLimiterTest, ShortBacklogLowersRateOnlyWhileItLasts) {
+  run_workers(1.5, 8s);
+  const double steady_mbps = get_limit_mbps();
+  for (int index = 0; index < 6; ++index) {
+    update_limits({.utilization = 1,
+                   .worst = {.saturated_fraction = 1, .input_delay = 50ms},
+                   .sent_rate = limiter_.get_rate_limit()});
+  }
+  EXPECT_LT(get_limit_mbps(), steady_mbps * 0.6);
+  run_workers(1.5, 50ms);
+  EXPECT_GT(get_limit_mbps(), steady_mbps * 0.7);
+  EXPECT_EQ(get_limits().light, 0);
+}
+
+TEST_F(CpuLimiterTest, SessionLimitStopsSteadyLoginsBeforeOverload) {
+  for (flows_ = {}; flows_.light_count < std::min<std::size_t>(sessions_.get_limit(), 1'000); flows_.light_count += 5) {
+    run_workers(0.75, 50ms);
+  }
+  EXPECT_NEAR(flows_.light_count, 430, 40);  // The CPU time carries 500.
+}
+
 TEST_F(CpuLimiterTest, SessionLimitFollowsOnlyLastingOverload) {
   flows_ = {.light_count = 1'000};
   run_workers(0.75, 1s);

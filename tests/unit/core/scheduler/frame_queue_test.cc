@@ -65,6 +65,25 @@ TEST_F(FrameQueueTest, PlannedKeyframeReplacesUsefulFramesOnlyIfItCanFinish) {
   EXPECT_THAT(pop_frames(), ElementsAre(4));
 }
 
+TEST_F(FrameQueueTest, OfferedKeyframeReplacesRejectedFrameOnlyIfItHasAChance) {
+  push_frame(600'000, 0, true);
+  EXPECT_THAT(pop_frames(), ElementsAre(0));
+  forecast_.now += 80ms;
+  forecast_.started_size = WireBytes{520'000};
+  forecast_.plan = {.rate = forecast_.rate, .is_started_frame_rejected = true};
+  const auto offer_keyframe = [&](std::int64_t size) {
+    queue_.push_frame({.descriptor = {next_index_++, 0, forecast_.now},
+                       .enqueue_time = forecast_.now,
+                       .send_deadline = forecast_.now + kFrameDeadline,
+                       .offered_size = static_cast<std::size_t>(size)},
+                      WireBytes{size}, false, forecast_);
+  };
+  offer_keyframe(600'000);
+  EXPECT_THAT(abandoned_, IsEmpty());
+  offer_keyframe(250'000);
+  EXPECT_THAT(abandoned_, ElementsAre(Pair(0, LossReason::superseded)));
+}
+
 TEST_F(FrameQueueTest, KeyframeSupersedesLongQueue) {
   push_frame(90'000, 0);
   push_frame(90'000, 1);

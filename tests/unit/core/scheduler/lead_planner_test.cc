@@ -29,7 +29,7 @@ class LeadPlannerTest : public testing::Test {
 
   LeadReference reference_{.now = Timestamp{10s}, .share = {1e6}, .max_lag = 33'000};
   VirtualTime tag_ = 0;
-  LeadPlanner planner_{tag_, reference_};
+  LeadPlanner planner_{tag_, reference_, false};
 };
 
 TEST_F(LeadPlannerTest, FrameThatFitsTheShareBorrowsNothing) {

@@ -57,5 +57,27 @@ TEST(CpuShortageTest, StolenTimeWithoutShortageKeepsPacingRate) {
   EXPECT_THAT(run.read_rows<UplinkRow>(), testing::Each(testing::ResultOf(get_rate, testing::DoubleNear(192, 0.01))));
 }
 
+/// The worker takes 18 ms to read the first keyframes, and the earliest ones have the uplink to themselves meanwhile.
+TEST(CpuShortageTest, SlowReadOfFirstKeyframesKeepsShares) {
+  const SimulatedRun run(R"(
+    duration_s = 4.5
+    warmup_s = 2
+    cluster = { gateway_core_count = 1, uplink_mbps = 2550 }
+    [[groups]]
+    name = "storm"
+    session_count = 120
+    trace = "traces/window_drag.csv"
+    adaptive = false
+    link = { capacity_mbps = 300, delay_ms = 10 }
+    [[events]]
+    at_s = 3
+    action = "force_keyframe"
+    group = "storm"
+    size_bytes = 300000
+    repeat_every_s = 0.08
+    repeat_count = 18)");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace vuora
