@@ -1,7 +1,7 @@
 # Slowing down in proportion when CPU time is short
 
 **The target, 40% of the bytes with half of the CPU time, is met in the simulator and missed with real processes.** See
-[Real processes](#real-processes).
+[Why a low share saved nothing](#why-a-low-share-saved-nothing).
 
 ## Problem
 
@@ -122,9 +122,44 @@ rose by 2% a second. I stopped one gateway at random, for exponential times, and
 So it did harm even on the saturated gateways that it was written for. The slope of virtual time already lowers their shares. What it had gained is
 the storm's own picture: 8 to 9 fps against 3 to 4, with no smooth second either way.
 
+## Why a low share saved nothing
+
+On two cores, `full_gateway.toml` showed 10 to 19% of its bytes and 15 to 26 light fps, in three runs of acbcf550. 779f3ced had shown 6 to 9%
+and 45 to 60 fps. I counted the events of one core, in thousands a second.
+
+| Load | Share, Mbps | Sent, Gbps | Read from streams, Gbps | Turns | Datagrams to desktops | Visits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.6 of the mix, in a minute when the core sufficed | No limit | 5.8 | 5.6 | 40 | 17 | 138 |
+| The same, limited | 2 to 3 | 1.5 | 4.7 | 27 | 18 | 89 |
+
+A quarter of the bytes took the same core. Utilization was nearly flat in the share under 6 Mbps, so each burst of logins or keyframes
+lowered the share for good.
+
+| Cause | Change |
+| --- | --- |
+| Every keyframe of the storm was requested, and replaced the started one, which had no chance either. | It is not requested if it needs over 1.5 times the share. At 1.15, a storm at 9 Mbps showed 5% of its bytes in place of 64%. |
+| A turn was 28 ms at the share, so a frame at 15 fps took three. | 70 ms for adaptive encoders, which are not backlogged. |
+| The storm's deltas were read, and then discarded. | Their credit is 2 KB while its keyframes do not fit. |
+| Each discarded frame cost a datagram to the desktop. | Consecutive ones share a notice. |
+| The share fell by up to 12% in each update, and rose by 2%. | Under 10 Mbps it falls with under a third of the gain, and it rises with twice the gain. A backlog lowers the rate only while it lasts. |
+| Saturation counted from 70%, which a 2 ms tick reaches at a utilization of 0.85. | From 90%. |
+| 120 logins a second overshot the session limit by 120. | The second of overload counts from a load of 0.6. Not measured with real processes. |
+
+On two cores of an EPYC VM, one or two runs each, with the first and fourth changes in all. The gains differed slightly from the final ones.
+
+| Variant | Shown Mbps | Light fps | Light p99, ms | Share error, % |
+| --- | --- | --- | --- | --- |
+| Turns and credit | 1,783, 1,756 | 47, 56 | 36, 22 | 71, 184 |
+| Turns, and no saturation term | 2,154 | 53 | 23 | 46 |
+| Turns, credit, no saturation term, and a floor of 5 Mbps | 2,645, 2,416 | 59, 55 | 8, 23 | 51, 32 |
+| **Turns, credit, no saturation term, and the gains** | 2,640, 2,493 | 60, 60 | 6.2, 7.0 | 39, 30 |
+
+With three such runs on the machine at once, each core was much slower, and every variant stayed at its floor. Long turns alone then
+gave 1,537 Mbps against 1,124.
+
 ## Open
 
-- A saturated worker sends a third to a half of what it sends at 90%, because overdue reads go first and hold virtual time back.
-- At a low share, half of the sends are small turns of heavy flows. A flow that is not backlogged could send a whole frame in one.
-- Shares are off by over 10% in the windows in which the share falls steeply, as when all sessions start together.
+- Shares are off by over 10% in the windows in which the share changes steeply, as when all sessions start together.
+- Under 10 Mbps the storm shows nothing, and it is 42% of the bytes. Its share is still sent, and each 300 KB keyframe read for it.
+- Cursors are a third of the messages in a shortage. They could travel in their frame's datagram.
 - `check` exempts a refused login only at `max_sessions`, so a run in which a gateway is full by its CPU time fails `session_start`.

@@ -41,6 +41,56 @@ call-center frames, in ms beyond the one-way delay, in one run. No phase changed
 | All, at 779f3ced | 1.29 | 2.55 | 8.16 |
 | **Limit:** the frame's wire bytes on its 100 Mbps link | 0.08 | 0.84 | 6.37 |
 
+## After datagram ingest
+
+779f3ced against acbcf550, each with its own rig, in three alternating runs on a 32-core EPYC VM without AVX-512.
+
+| Load | Cores at 779f3ced | At acbcf550 | Ratio of the medians | Target |
+| --- | --- | --- | --- | --- |
+| 250 light sessions | 0.528, 0.510, 0.516 | 0.426, 0.408, 0.370 | **0.79** | 0.5 |
+| 1,500 light sessions | 2.75, 2.60, 2.58 | 1.86, 1.82, 1.74 | **0.70** | 0.5 |
+| `full_gateway.toml` | 4.63, 4.44, 4.37 | 4.66, 4.29, 4.11 | **0.97** | 0.75 |
+
+Where the time goes, in % of the gateway's samples, from one call-graph profile each on a busy Xeon VM. A light frame took about 15 µs there,
+and 20 on the EPYC. The limit is a bare relay on UDP sockets, which took 5.7 on such a Xeon.
+
+| Part | 1,000 light sessions | 0.3 of `full_gateway.toml` |
+| --- | --- | --- |
+| Kernel: sending to clients, with the receiver's stack on loopback | 23 | 19 |
+| Kernel: sending to desktops | 3 | 3 |
+| Kernel: reading datagrams; streams | 10; 0 | 4; 10 |
+| Kernel: sleeping and `epoll` | 2 | 8 |
+| AES-GCM; copying stream records | 5; 0 | 8; 5 |
+| Waiting for a session's state, in the prefetches | 7 | 3 |
+| Ingest: acknowledgments, decoding and admission | 11 | 6 |
+| Feedback; the rate controller's part of it | 8; 4 | 6; 3 |
+| Visits: starting frames, timers, updates, health and ranking | 13 | 9 |
+| Planning and recording bursts | 7 | 6 |
+| The shared pacer and the shares | 2 | 2 |
+| The rest | 9 | 11 |
+
+On the EPYC the kernel has 47% of the light load and 52% of the full one, and the cipher 6 and 12%. **So the targets need half of our own
+code to go, and no function of it has over 1.2% beside the prefetches.** Locks and shares are 2%. I tried what acts on all of it at once. These are
+cores on the EPYC, from one or two runs each, whose noise is about 5%.
+
+| Variant | 250 light | 1,500 light | Full; its light p99, ms |
+| --- | --- | --- | --- |
+| Unchanged | 0.365, 0.408 | 1.73, 1.76 | 3.79 to 4.18; 2.7 to 3.0 |
+| Profile-guided optimization, trained in the simulator | 0.361 | 1.61 | |
+| The heap collapsed into huge pages after the logins | 0.382 | 1.63 | Collapsed |
+| Both, and no 1 ms tick while a pacer holds a frame | 0.350 | 1.62 | |
+| Only the last | 0.369 | 1.68 | |
+| That, with a tick of 3 ms, at a p99 of 3.7 and 4.6 ms | 0.378 | 1.64 | |
+| Wake intervals of 600 µs, and 2 ms for heavy streams | | | 3.59; 3.3 |
+| Four workers | | | 3.41; 3.7, with the CPU limit active |
+
+None is kept. Profiles gained 4% in four paired runs on the Xeon, and triple the build time. Collapsing pages stalled the workers until
+the CPU limit began. The last two rows pay with the first-ranked figure. **Wrong guess:** that waking was the cost of 250 sessions. A third fewer
+wake-ups gained nothing. What remains is the count of messages, about 180 datagrams for each 60 frames, and the kernel's price for each.
+One saturated core of the Xeon carried 0.4 to 0.6 of the full mix, which is twice the efficiency of threads that wake for each light frame.
+
+5,000 call-center sessions beside the storm took 9.6 cores in one run, and showed 32 fps. The rig was late, so it was invalid.
+
 ## Counting
 
 `benchmarks/frame_cost.py` runs 100 sessions of `idle.csv` for one second in the simulator, under callgrind. It assigns each

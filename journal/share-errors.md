@@ -101,3 +101,19 @@ With all changes, also those to the estimator and the turn size, `fair_share` br
 - A share that swings between 2 and 11 Mbps, with 78 sessions on 100 Mbps: 16%.
 - The soak's load with `fixed_rate` on links of 8 Mbps, about its share, read -10.2% in a simulated minute. The committed load, on
   fast links, read -8.9%. Both were before the change to held flows' credit, and the second is now 3.6%.
+
+## The first second of a storm, with real processes
+
+After [whole frames](whole-frames.md), real `full_gateway.toml` runs had share errors of 8 to 14%, against 4 to 8% at 779f3ced, and half of them broke
+`fair_share` in the window from 3.00 s. The simulator showed 5.5%. It reproduces the fault when one simulated core takes 18 ms to read 120 keyframes.
+
+The first keyframes to arrive have the uplink to themselves, and gain up to 260 KB. Only those flows have a `LeadPlanner` then, so the mean lead absorbs
+their surplus. When the others catch up, the first flows seem to fall behind, and their `ShareWindow` served them 150 KB ahead again before the second ended.
+Now a backlog that begins before the uplink is overloaded has no deficit limit in the windows that start within 60 ms.
+
+| Attempt | Result |
+| --- | --- |
+| No bucket for a light flow's keyframe; a surplus limit of 25 ms; shares computed by every worker; 3 or 4 quanta of ingest credit | Real, three or four runs each: 9 to 14%, as before |
+| Virtual time that trails uncontended flows by up to 5 quanta | The simulated case from 8.3 to 7.8%, and one seed of it from 32 to 11%. With the rule, three other storms broke at -10 to -11%. It also changed the outcome of seven regression seeds. |
+| The rule for every backlog | The simulated case from 8.3 to 4.9%. A light flow that turns heavy inside a storm: from 5.7 to 8.8%. |
+| **The rule only before an overload, and outside accounts** | The simulated case: 5.3 to 7.1% in five seeds, and 17% in the sixth. The light flow: 5.7%. |
