@@ -104,3 +104,19 @@ Wrong guesses:
 
 A profile of the running fleet also showed work that grew with the fleet while nothing changed: each poll scanned the list for
 deferred removals, and each second rebuilt the set of peer ids. They had 2% of the host's samples, and now follow changes.
+
+## An overload that sustains itself
+
+With 480 gateways and a host of 6 cores for etcd and PostgreSQL, renewals began to fail during the logins, and 4,100 failed over 30 s. Each failure cancelled the
+watch, and the new watch first checked the history, which costs three renewals. The next failed renewal cancelled that one too.
+
+A gateway now starts no watch while its renewals fail. 480 idle gateways ran on 12 VMs, and etcd was confined to 2 cores and stopped for 2.5 s. Two alternating runs each:
+
+| Figure | Before | After |
+| --- | --- | --- |
+| etcd saturated its cores for, s | Over 30, to the end of both runs | 15; 12 |
+| Failed renewals | 5,800; 5,155 | 2,226; 1,892 |
+| Failed checks of the history | 2,298; 1,829 | 183; 216 |
+
+At rest, etcd then took 0.6 cores. What remains is the expiry and return of the leases, which every watcher is sent. A longer lease would avoid it, and would miss the 5 s
+in which a crash must be known. The full-size runs predate this change.

@@ -80,7 +80,10 @@ class StallingProxyHandler(socketserver.BaseRequestHandler):
         with contextlib.suppress(OSError), socket.create_connection(self.server.target) as upstream:
             while data := (source := select.select([self.request, upstream], [], [])[0][0]).recv(65536):
                 if data.startswith(b"POST /"):
-                    self.server.stalls[data.split()[1].decode()] = stall
+                    self.server.paths.append(path := data.split()[1].decode())
+                    self.server.stalls[path] = stall
+                    if path == self.server.blocked_path:
+                        stall.set()
                 if not stall.is_set():
                     (upstream if source is self.request else self.request).sendall(data)
 
@@ -89,6 +92,7 @@ class StallingProxyHandler(socketserver.BaseRequestHandler):
 def etcd_proxy(etcd):
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), StallingProxyHandler) as proxy:
         proxy.daemon_threads, proxy.stalls, proxy.url = True, {}, f"http://127.0.0.1:{proxy.server_address[1]}"
+        proxy.paths, proxy.blocked_path = [], None
         proxy.target = tuple(etcd.urls[0].removeprefix("http://").split(":"))
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         yield proxy
@@ -102,6 +106,21 @@ def test_stalled_watch_of_etcd_is_restarted(etcd, etcd_proxy, fleet):
     etcd_proxy.stalls["/v3/watch"].set()
     peer.stop_process()
     wait_until(lambda: gateway.get_member_ids() == [0])
+
+
+def test_watch_of_etcd_waits_while_renewals_fail(etcd, etcd_proxy, fleet):
+    path = "/v3/lease/keepalive"
+    (gateway,) = fleet.start_gateways(1, etcd_endpoints=[etcd_proxy.url])
+    wait_until(lambda: path in etcd_proxy.paths and gateway.get_status()["directory_connected"])
+    etcd_proxy.blocked_path = path
+    wait_until(lambda: "it waits until etcd renews the lease" in gateway.log_file.read_text())
+    first_index = len(etcd_proxy.paths)
+    wait_until(lambda: len(etcd_proxy.paths) >= first_index + 2)
+    assert set(etcd_proxy.paths[first_index:]) == {path}
+
+    etcd_proxy.blocked_path = None
+    fleet.start_gateways(1, etcd_endpoints=etcd.urls)
+    wait_until(lambda: gateway.get_member_ids() == [0, 1])
 
 
 def test_lease_renewal_skips_silent_etcd_members(etcd_proxy, fleet):

@@ -134,7 +134,15 @@ bool EtcdDirectory::renew_lease() {
 }
 
 void EtcdDirectory::renew_registration() {
-  if (!renew_lease()) return;
+  bool has_lease = false;
+  try {
+    has_lease = renew_lease();
+    is_renewal_failing_ = false;
+  } catch (const std::exception&) {
+    is_renewal_failing_ = true;
+    throw;
+  }
+  if (!has_lease) return;
   // The watch reports a key that was deleted while its lease stayed alive.
   if (is_key_missing_.exchange(false)) is_key_claimed_ = false;
   if (is_key_claimed_) return;
@@ -158,6 +166,8 @@ void EtcdDirectory::check_watch() {
 
 Duration EtcdDirectory::watch_directory() {
   try {
+    // A new watch costs etcd as much as several renewals, and the next failed renewal would cancel it.
+    if (is_renewal_failing_) throw std::runtime_error("it waits until etcd renews the lease");
     const bool was_verified = is_history_verified_.exchange(true);
     if (!has_listing_) {
       fetch_listing();

@@ -68,6 +68,7 @@ class EtcdDirectory {
   Timestamp next_watch_check_time_;
   bool is_key_claimed_ = false;
   std::atomic<bool> is_key_missing_ = false;
+  std::atomic<bool> is_renewal_failing_ = false;
   std::atomic<bool> is_stopping_ = false;
 
   std::atomic<bool> has_listing_ = false;         // One that the watch can continue from.
