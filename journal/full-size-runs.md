@@ -9,7 +9,8 @@
 4. A tenth again, on 25 VMs: does our own load, or the size or the idle policy of a VM, cause the stolen time? Which clauses fail on hosts that have their time?
 5. The full size a third time: what remains once those are fixed?
 
-The VMs are shared AMD EPYC machines with an MTU of 60,000. Every figure is one run. **No run of a fleet passed.**
+The VMs are shared AMD EPYC machines with an MTU of 60,000. Every figure is one run. **No full-size run has passed.**
+[The third runs](full-size-runs-3.md) answer the last two questions, and a tenth of Bytes passed there.
 
 ## A tenth of the size
 

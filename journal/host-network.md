@@ -62,4 +62,5 @@ core that was running it was stolen. With `noqueue` on the same VMs, the longest
 
 It has a cost. A full device now refuses the send, after the packet socket has seen it. The gateway rightly counts nothing, and `ledger_sent` and
 `flow_burst` fail falsely for gateways whose device drops. That is inferred: the wire has more than the ledger, only with `noqueue`.
-A count above the queue discipline, in a `tc` or cgroup hook, would have neither fault, and was not built.
+A count above the queue discipline, in a `tc` or cgroup hook, would have neither fault, and was not built. Instead the device's queue is now 20,000 packets long.
+`ledger_sent` then held in all later runs, where it had failed 387 and 897 times. If a device still refuses datagrams, `check` calls the run invalid and blames no ledger.

@@ -29,6 +29,10 @@ its locks for about 150 round trips. The whole fleet uploaded one batch at a tim
 | Change | Gateways that ran out of time at their stop, one run each |
 | --- | --- |
 | A gateway keeps its peers, and a batch has at most 64 of their records | 10 of 11: a gateway's own closed records still made long transactions |
-| A batch has at most 128 recent entries other than the gateway's own live ones | See [the full-size runs](full-size-runs.md) |
+| A batch has at most 128 recent entries other than the gateway's own live ones | 23 of 45, where the row above had 33 of 45. At full size, nearly all |
+
+During a full-size run, no gateway of 120 now logs the timeout of 30 s, where 80 did. With 480 gateways none did in one run and 19 in another, whose
+database shared a saturated host. A stop of the whole fleet still queues on the row locks, and leaves the rest in the logs for the next start. One transaction
+for each owner of the records would end that, but a batch must commit together with its watermark.
 
 Segments older than two hours keep their large batches, so that a wiped archive refills as fast as before.
