@@ -56,3 +56,10 @@ those were examined: each follows a fall in the user's link, and two fail withou
 | 970,000,000,011,911 | An observer on a link slower than the stream loses a granted keyframe, and waits a second interval. |
 
 The checker first exempted the 2 s after every grant. Those intervals joined, so it missed the last seed, and would have passed a picture that never returned.
+
+## The floor
+
+The simulator charges the desktops no CPU time. With real processes on 3 cores, the observers raise the agents' median delay from 0.3 to 0.7 ms.
+
+Earlier real runs on the same VM, while other work filled its cores, said little. With 30 agents, the p99 was 12 to 17 ms without observers and 5 to 32 ms with
+them. One run without them broke promise 3, and one with them was invalid for a late rig. With 50 agents, one pair gave 5.6 and 23 ms.
