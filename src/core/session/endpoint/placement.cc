@@ -110,13 +110,13 @@ Duration Placement::compute_crowd_delay(std::uint32_t session_count) const {
   return kMinCrowdDelay + compute_dial_delay(kCrowdDelaySpread);
 }
 
-bool Placement::is_client_silent_everywhere(const DesktopSideConnection* primary, Timestamp now) const {
-  const auto has_idle_client = [&](const DesktopSideConnection& connection) {
-    return &connection != primary && connection.has_client() &&
-           !connection.has_delivered_since(now - kUrgentReadyTimeout);
-  };
-  return primary != nullptr && primary->has_client() && !primary->is_reported_failed(now) &&
-         connections_.find_connection(has_idle_client) != nullptr;
+void Placement::limit_crowded_search(SearchPlan& plan, const DesktopSideConnection& primary) const {
+  if (compute_crowd_delay(std::max(primary.get_gateway_health().session_count, rest_session_count_)) == 0ns) return;
+  plan.required_count = 1;
+  // Within a few echoes the standby is ready again, or silent, or shows an overload that dials would prolong.
+  plan.may_dial = connections_.find_connection([&](const DesktopSideConnection& standby) {
+    return &standby != &primary && standby.has_client() && standby.is_overdue();
+  }) == nullptr;
 }
 
 Placement::Decision Placement::choose_gateways(const DesktopSideConnection* primary,
@@ -137,9 +137,7 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
   const bool has_standby = standby != nullptr || (move_cause && is_planned_move(*move_cause) &&
                                                   find_standby(primary, std::nullopt, now) != nullptr);
   SearchPlan plan = update_search(move_cause, has_standby, now);
-  // The client's own host or network is far more likely to have failed than its paths to exactly these gateways.
-  if (move_cause == MoveCause::client_report && search_start_time_ && is_client_silent_everywhere(primary, now))
-    plan.may_dial = now >= *search_start_time_ + compute_crowd_delay(rest_session_count_);
+  if (primary != nullptr && move_cause == MoveCause::gateway_degraded) limit_crowded_search(plan, *primary);
   DesktopSideConnection* top_connection = nullptr;
   const SearchResult result = search_gateways(plan, primary, move_cause, top_connection, now);
   if (move_cause || primary == nullptr || !has_standby || result.viable_count < plan.required_count) {
@@ -166,7 +164,7 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
       (need == ReferralNeed::slot && now - search_start_time_.value_or(now) >= kSlotSearchTimeout);
   const bool is_fleet_full = move_cause && has_searched &&
                              (result.viable_count == 0 || need == ReferralNeed::future_slot) && lacks_slot_offer();
-  if (plan.may_dial) continue_long_search(is_fleet_full && has_client(), now);
+  continue_long_search(is_fleet_full && has_client(), now);
   return {
       .has_standby = has_standby, .is_fleet_full = is_fleet_full, .knows_free_slot = referrals_.knows_future_slot()};
 }

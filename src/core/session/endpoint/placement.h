@@ -64,8 +64,8 @@ class Placement {
   [[nodiscard]] Duration compute_dial_delay(Duration spread) const;
   /// Returns by how much a dial that can wait is delayed. It is 0 unless the primary has very many sessions.
   [[nodiscard]] Duration compute_crowd_delay(std::uint32_t session_count) const;
-  /// Returns whether `primary` and a standby both answer, and neither hears the client.
-  [[nodiscard]] bool is_client_silent_everywhere(const DesktopSideConnection* primary, Timestamp now) const;
+  /// Narrows the search of a session that leaves the degraded `primary` together with very many others.
+  void limit_crowded_search(SearchPlan& plan, const DesktopSideConnection& primary) const;
   void record_impairments(Timestamp now);
   /// Returns the ready connection other than `primary` whose gateway is the best destination of a move for
   /// `move_cause`.

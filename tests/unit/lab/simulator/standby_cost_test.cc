@@ -57,12 +57,12 @@ TEST(StandbyCostTest, RarerHeartbeatsStillResumeInTime) {
   EXPECT_NEAR(datagram_count / 4.0 / kSessionCount, 2, 0.3);
 }
 
-TEST(StandbyCostTest, BriefOutageOfAllClientsCostsTheDesktopsNoHandshake) {
-  const SimulatedRun run(
-      create_standby_scenario(9, 5, 520, R"({ at_s = 6, group = "a", action = "pause_clients", duration_s = 1.5 })"));
+TEST(StandbyCostTest, CrowdedSessionsResumeInTimeWhenBothGatewaysLoseTheirClients) {
+  const SimulatedRun run(create_standby_scenario(9, 5, 520, R"(
+    { at_s = 6, gateway = 0, action = "partition", side = "clients", duration_s = 3 },
+    { at_s = 6, gateway = 1, action = "partition", side = "clients", duration_s = 3 },)"));
 
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
-  EXPECT_EQ(count_handshakes(run, 6s, 9s), 0);
 }
 
 constexpr int kStandbySessionCount = 240;
