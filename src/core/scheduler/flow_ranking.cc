@@ -132,7 +132,10 @@ void FlowRanking::enqueue_flow(FlowId flow_id, const FlowState& state) {
     bulk_queue_.lower_key(flow_id, flow.total_tag);
   } else if (backlog < flow.tokens) {
     bulk_queue_.erase(flow_id);
-    priority_queue_.lower_key(flow_id, backlog);
+    // Keyframes leave in order of arrival, so that none waits for a whole wave of later ones of the same size.
+    const VirtualTime large_backlog = order_.light_quantum * kLightBucketSize;
+    const double arrival_rank = to_seconds(state.enqueue_time.time_since_epoch()) / 1e6;
+    priority_queue_.lower_key(flow_id, backlog < large_backlog ? backlog : large_backlog + arrival_rank);
   } else {
     priority_queue_.erase(flow_id);
     bulk_queue_.lower_key(flow_id, compute_bulk_key(flow));
