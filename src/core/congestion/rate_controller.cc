@@ -191,7 +191,10 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
   const WireRate settled_limit = share_.get_settled_limit();
   if (settled_limit < std::min(peak_.get_max_rate(), share_.get_max_delivery_rate() * 3) &&
       delays_.get_queue_delay() < kMaxSharedQueue && volatility_ < kMinVolatility && !peak_.is_shaped()) {
-    peak_.limit_fall(std::min(previous_rate, share_.get_limit() * kMinPeakToShareRatio));
+    // Without other traffic or holds, the queue that cut the limit may have been its own, after a fall.
+    const double min_ratio =
+        delays_.has_other_traffic() || delays_.get_jitter() > kMaxTargetJitter ? kMinPeakToShareRatio : 1;
+    peak_.limit_fall(std::min(previous_rate, share_.get_limit() * min_ratio));
   }
   volatility_ /= 1 + (to_seconds(now - report_time_) / to_seconds(kVolatilityWindow));
   if (peak_.has_fallen()) {
