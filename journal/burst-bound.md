@@ -79,3 +79,20 @@ three shapers behind uplinks of 20 to 79 Mbps, three shared links and a static s
 | Six varying links, shown rate, measured before c5e66dc | 6.03 Mbps | 5.19 Mbps |
 
 The code grew: the peak rate alone now has 85 constants, against a goal of 50 for the whole controller.
+
+## The seeds that still fail
+
+Of 30,000 seeds, 73 broke `pacing_rate`. Half of them pass in release 0.3.0, which fails as many others, so most are not regressions of one change.
+
+| Seeds | Cause | Tried |
+| --- | --- | --- |
+| About 22 | A shaper behind an uplink of under 100 Mbps, most of them saturated. The flow never gets enough to empty the bucket. | One bucket test at a time for each gateway: 33 of 34 shaped seeds still failed, and 27 if tests start at once. Any change of timing mends about as many, so it was not kept. |
+| About 16 | Other shapers: a rise, a distant client, or a fall behind a full bucket. | |
+| About 12 | Noise hid a fall, and the flow's own queue cut its share limit. The peak rate may not fall under 2.5 times that limit. | That floor now needs other traffic or holds: 5 of 33 unshaped seeds pass. A branch office's p99 rose from 21-23 ms to 22-25. |
+| 9 | A fall behind downloads. | Pacing at 1.5 times the share limit beside a download: 2 of those 33. Not kept. |
+| About 7 | A static screen's first frame after a fall. | Nothing. Only padding, or a slow first frame on every link, would hold the bound. |
+
+A gain of 1.14 in place of 1.2 for a backlogged flow mended 4 of the 33. Together with the floor's change, 10,000 ordinary seeds then had 3 new failures for 4 fewer, so it was not kept.
+
+Nine seeds showed no picture within 2 s of a login at over 230 ms one way. The first grant waited 500 ms for a measurement that needs two round trips.
+Without that wait, four of them pass. The rest lose TCP segments during the handshake.

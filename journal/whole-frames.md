@@ -77,3 +77,21 @@ train of padding just before it: a background turn cut the bucket to the usual d
 - A small keyframe of the encoder's own, in the middle of a storm, replaces the queue and leaves the flow little to send. With 12
   sessions, that broke the share in 2 of 12 runs, by 15 and 18%. Before, 2 of 8 of those runs broke it.
 - The frame queue's forecast ignores a light flow's tokens, so a keyframe that they cover can still cause a needless request.
+
+## Many keyframes at once
+
+Twenty light users' keyframes take 54 ms of the uplink, and each needs 21 ms of its link. The priority class served the smallest backlog first, so among
+frames of one size the order was arbitrary, and an early one could wait for all later ones.
+
+| Order of backlogs over five quanta | Draggers' p99, ms, seeds 1 to 6 | Seeds 1,001 to 1,008 |
+| --- | --- | --- |
+| Smallest first | 12-31 | 16-29 |
+| **Arrival** | 13-27 | 13-23 |
+| Arrival, also for the frames behind such a backlog | 21-34 | Not run |
+
+The slowest frames that remain follow a screen change within 100 ms, which has spent the tokens that the keyframe needs.
+
+## Second attempt at a share of 9 Mbps
+
+A credit of 80 ms for a flow that waits for its next keyframe, in place of 40, left the shown ratio at 0.64. The obstacle is the promise: a keyframe there needs 290 ms of
+the share within 230 ms, and a window must keep room for a stall of 40 ms, so a flow can borrow that only after it has lent.
