@@ -94,5 +94,6 @@ Of 30,000 seeds, 73 broke `pacing_rate`. Half of them pass in release 0.3.0, whi
 
 A gain of 1.14 in place of 1.2 for a backlogged flow mended 4 of the 33. Together with the floor's change, 10,000 ordinary seeds then had 3 new failures for 4 fewer, so it was not kept.
 
-Nine seeds showed no picture within 2 s of a login at over 230 ms one way. The first grant waited 500 ms for a measurement that needs two round trips.
-Without that wait, four of them pass. The rest lose TCP segments during the handshake.
+Nine seeds showed no picture within 2 s of a login at over 230 ms one way. The first grant waited 500 ms for a report that could not arrive in time.
+Without that wait, three of them pass. The rest lose TCP segments during the handshake. I first skipped it from a round trip of 250 ms, because a measurement needs two.
+That broke five other seeds of 5,000: even the first report limits the encoder on a slow link.

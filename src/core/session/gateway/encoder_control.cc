@@ -223,8 +223,8 @@ PayloadRate EncoderControl::take_rate_target() {
 
 Timestamp EncoderControl::get_grant_time() const {
   const PathStatus& path = connection_.get_path().get_status();
-  // A measurement takes at least two round trips, so on a long path the wait would only delay the first picture.
-  const bool awaits_measurement = !path.is_measured && 2 * path.min_round_trip < kMeasurementTimeout;
+  // On a longer path no report arrives in time, so the wait would only delay the first picture.
+  const bool awaits_measurement = !path.is_measured && path.min_round_trip < kMeasurementTimeout;
   return std::max(admission_.get_poll_time(), awaits_measurement ? measurement_deadline_ : first_grant_time_);
 }
 
