@@ -22,7 +22,7 @@ Simulated, on three seeds that were not used for that choice:
 | 10 | 34-85 | 9-23 | 7% |
 | 25 | 3-77 | 3-21 | 3% |
 
-The lab's encoder does not model quality, so what smaller frames cost in sharpness is not measured. A scenario's encoder obeys the limit only with
+Three runs with real processes, on two cores of a busy machine, had a worst p99 of 24, 27 and 30 ms. The lab's encoder does not model quality, so what smaller frames cost in sharpness is not measured. A scenario's encoder obeys the limit only with
 `limits_frame_size`, so that the fault search's seeds keep their workloads.
 
 ## Other links
