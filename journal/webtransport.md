@@ -96,7 +96,7 @@ packets, with no finding.
 | Steps: Mbps | 11.3, 11.1, 11.2 | 10.0, 9.5, 11.9 | 6.0-11.4 |
 | Steps: time to regain the rate, s | 5.6, 6.0, 5.8 | 7.6, 8.8, 2.3 | 2.8 to never |
 | Steps: p99, ms | 135, 158, 158 | 185, 140, infinite | Infinite |
-| Kill: freeze, ms | 88, 88, 88 | 105, 106, 106 | 81-84 |
+| Kill: freeze, ms (see below) | 88, 88, 88 | 105, 106, 106 | 81-84 |
 | Kill: p99, ms | 10, 13, 12 | 17, 14, 15 | 72-86 |
 | 200 sessions: CPU, browser over native | | 1.53, 1.56, 1.71 | 1.81-1.96 |
 | 200 sessions: p99, ms | 3.0, 3.0, 3.0 | Infinite, 48, 14 | 6.0-9.7 |
@@ -109,7 +109,8 @@ packets, with no finding.
 - **At 12 Mbps** the native client misses half of WebRTC's p99 in two runs too. About 1% of the frames probably wait for a retransmission, so the p99 jumps.
 - **Steps.** The time to regain the rate decides the mean. The native client took 2.9 and 8.9 s in two other runs. In the slow runs that were
   logged, of both clients, `RiseTester` never started.
-- **The kill** loses five frames in place of four. It was not traced.
+- **The kill's** 105 ms were the rig's. The dead gateway's ICMP error bypassed the link's delay, and Chromium closed QUIC with 20 ms of
+  datagrams in flight. With ICMP delayed too, three runs on a busy machine gave 88, 89 and 152 ms, against 85, 88 and 213.
 - **Many sessions.** The browsers share the gateway's VM, and their results follow its wait for the host's processors: 61, 29 and 9 s.
   A page gets each datagram as an event, and a WebSocket a whole burst, so they probably lacked CPU time. The mean payload of 96.6% is
   near the 97.2% that equal wire shares give. The worst second needs browsers on another host.

@@ -34,6 +34,8 @@ class LoopbackLink(Link):
         ports = "-".join(map(str, CLIENT_PORTS))
         next_devices = {
             f"iif lo sport {ports}": "gateway_side",
+            # A dead gateway's ICMP errors must not overtake its last datagrams: Chromium closes QUIC at the first.
+            "iif lo ipproto icmp": "gateway_side",
             "iif client_side": "to_host",
             f"iif lo dport {ports}": "client_side",
             "iif gateway_side": "to_router",
