@@ -22,6 +22,23 @@ x264 alone, for one changed macroblock on a 720p page of text, on one core:
 libavcodec does not pass `mb_info` on, so the encoder calls x264 itself. libyuv replaced libswscale, and converts only damaged macroblocks. They are compared
 with the previous picture, because programs redraw more than they change.
 
+Each change was then removed alone. These are the medians of three runs of `scripts/benchmark desktop` on a quiet EPYC VM, in ms:
+
+| Build | Loopback, 1080p | 10 Mbps beside video | The video's Mbps during typing |
+| --- | --- | --- | --- |
+| 0.3.0 | 34-35 | 81-82 | 9.5 |
+| **All changes** | 8.0-8.5 | 50 | 4.7-4.8 |
+| Without `mb_info` | 8.9 | | |
+| The viewer converts and draws all rows, not only the changed ones | 10.0-10.9 | | |
+| A small change also refines the rest of the picture | | 61-62 | 5.2-5.3 |
+| Frames have no size limit after input | | 64-65 | 8.9-9.0 |
+
+The size limit trades the video's sharpness for 15 ms, so it applies only for 2 s after input. That loss of sharpness is not measured. The conversion and the
+removal of polling were not measured apart. Encoding and decoding still take time in proportion to the whole monitor, so TigerVNC, which waits a fixed
+time and sends only the rectangle, probably wins above 1080p.
+
+0.3.0 took 56 to 62% of a core on an idle 720p desktop, and 108 to 117% at 1080p. Now both take about 1%, most of it on the library's session thread.
+
 x264 refills its buffer by frames. A film at 30 fps therefore got half of the target, unless frames in between refined pictures that were about to be replaced.
 Scaling the maximum rate by each frame's true interval fixes that.
 
