@@ -263,7 +263,10 @@ def test_viewer_adds_and_resizes_monitors_and_points_on_the_second(session, tmp_
     session.start_end("desktop", "send", "--display", desktop.name, "--fps", "10", "--resizable", "--chroma", "444")
     session.start_end("client", "view", "--monitor-count", "2", env=client.environment)
     wait_until(lambda: desktop.list_monitors() == ["320x360+0+0", "320x360+320+0"])
-    # The second window is at its monitor's position once it shows a picture.
+    for name in ("monitor 1", "monitor 2"):  # A window takes its monitor's size at its first picture.
+        wait_until(
+            lambda name=name: "320x360" in client.run_xdotool("search", "--sync", "--name", name, "getwindowgeometry")
+        )
     wait_until(
         lambda: client.capture_pixels(tmp_path / "client.png")[100 * 640 + 300 : 100 * 640 + 341 : 40] == b"\x00\xff"
     )
