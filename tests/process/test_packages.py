@@ -62,7 +62,7 @@ def test_relative_links_of_the_documents_lead_to_installed_files(packages, root)
     links = [(page, link) for page in root.rglob("*.md") for link in re.findall(r"]\(([^#:)]+)[#)]", page.read_text())]
 
     assert [(page.name, link) for page, link in links if not (page.parent / link).exists()] == []
-    assert {("promises.md", "README.md"), ("README.md", "promises.md")} <= {(page.name, link) for page, link in links}
+    assert {("promises.md", "lab.md"), ("README.md", "promises.md")} <= {(page.name, link) for page, link in links}
 
 
 def test_lab_command_names_the_missing_package(root):
