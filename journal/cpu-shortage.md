@@ -143,7 +143,7 @@ lowered the share for good.
 | Each discarded frame cost a datagram to the desktop. | Consecutive ones share a notice. |
 | The share fell by up to 12% in each update, and rose by 2%. | Under 10 Mbps it falls with under a third of the gain, and it rises with twice the gain. A backlog lowers the rate only while it lasts. |
 | Saturation counted from 70%, which a 2 ms tick reaches at a utilization of 0.85. | From 90%. |
-| 120 logins a second overshot the session limit by 120. | The second of overload counts from a load of 0.6. Not measured with real processes. |
+| 120 logins a second overshot the session limit by 120. | The second of overload counts from a load of 0.6. |
 
 On two cores of an EPYC VM, one or two runs each, with the first and fourth changes in all. The gains differed slightly from the final ones.
 
@@ -155,7 +155,12 @@ On two cores of an EPYC VM, one or two runs each, with the first and fourth chan
 | **Turns, credit, no saturation term, and the gains** | 2,640, 2,493 | 60, 60 | 6.2, 7.0 | 39, 30 |
 
 With three such runs on the machine at once, each core was much slower, and every variant stayed at its floor. Long turns alone then
-gave 1,537 Mbps against 1,124.
+gave 1,537 Mbps against 1,124. [The final figures](../docs/benchmarks.md#cpu-cost) are 2,080, 3,429 and 2,953 Mbps.
+
+One run each of `cpu_shortage.py --scale 0.3` on six cores of a busy Xeon VM kept 60 light fps, where it had been 6 to 15. It showed 24% of the bytes with half
+by quota, 36% with half stolen, and 78% with 30% of twice the cores stolen. The first two broke `fair_share`, the last two `gateway_rate`, and each had one
+other broken case. Of five runs with 1,200 logins to one core, two kept 58 to 59 fps for about 815 admitted sessions, and three lost most of their smooth seconds or a third of them
+while the machine was loaded. So the earlier session limit is not shown to help.
 
 ## Open
 

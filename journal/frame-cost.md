@@ -51,6 +51,8 @@ call-center frames, in ms beyond the one-way delay, in one run. No phase changed
 | 1,500 light sessions | 2.75, 2.60, 2.58 | 1.86, 1.82, 1.74 | **0.70** | 0.5 |
 | `full_gateway.toml` | 4.63, 4.44, 4.37 | 4.66, 4.29, 4.11 | **0.97** | 0.75 |
 
+A later set, of 0be91a66 on another such VM, gave [0.68, 0.67 and 0.96](../docs/benchmarks.md#cpu-cost). No change between them was aimed at light sessions.
+
 Where the time goes, in % of the gateway's samples, from one call-graph profile each on a busy Xeon VM. A light frame took about 15 µs there,
 and 20 on the EPYC. The limit is a bare relay on UDP sockets, which took 5.7 on such a Xeon.
 

@@ -117,3 +117,5 @@ Now a backlog that begins before the uplink is overloaded has no deficit limit i
 | Virtual time that trails uncontended flows by up to 5 quanta | The simulated case from 8.3 to 7.8%, and one seed of it from 32 to 11%. With the rule, three other storms broke at -10 to -11%. It also changed the outcome of seven regression seeds. |
 | The rule for every backlog | The simulated case from 8.3 to 4.9%. A light flow that turns heavy inside a storm: from 5.7 to 8.8%. |
 | **The rule only before an overload, and outside accounts** | The simulated case: 5.3 to 7.1% in five seeds, and 17% in the sixth. The light flow: 5.7%. |
+
+With the rule, three real runs had 5.6, 7.2 and 7.3%, and all passed. 779f3ced had 5.6 and 6.5% beside them.
