@@ -260,8 +260,8 @@ RunAnalysis analyze_run(const RunRecords& run) {
       {build_channel_table(run.scenario, totals.channels, totals.groups),
        build_link_change_table(run.scenario, totals.link_changes),
        build_gateway_table(run, totals.gateways, totals.groups), build_stall_table(run, totals.gateways),
-       build_fault_table(analysis.recoveries), build_move_table(run.scenario, totals.moves), build_dial_table(run),
-       build_ledger_table(run)});
+       build_fault_table(analysis.recoveries), build_move_table(run.scenario, totals.moves),
+       build_reroute_table(run.scenario, totals.moves), build_dial_table(run), build_ledger_table(run)});
   std::ranges::move(build_time_tables(run, totals.times, totals.groups), std::back_inserter(analysis.tables));
   analysis.tables.insert(analysis.tables.end(),
                          {build_host_table(run), build_cpu_table(run), build_validity_table(context.rig),

@@ -169,7 +169,7 @@ class SessionExemptionFinder {
     list_.add_interval(Clause::picture_age, Reason::resuming, interval);
   }
 
-  /// A flow can use no share before its first keyframe, after its last frame, or from a fault until it resumes.
+  /// A flow can use no share before its first decodable frame, after its last frame, or from a fault until it resumes.
   void add_disconnections(const Attachment& attachment) {
     const auto add_period = [&](Reason reason, Interval interval) {
       list_.add_interval(Clause::fair_share, reason, interval.clip_to(attachment.interval), attachment.gateway);
@@ -178,8 +178,8 @@ class SessionExemptionFinder {
       if (!outage.intersects(attachment.interval)) return;
       add_period(reason, {outage.begin, find_resume_end(outage.end, promise::kMaxResumeTime)});
     };
-    if (attachment.first_keyframe_time > attachment.interval.begin) {
-      add_period(Reason::resuming, {0s, attachment.first_keyframe_time});
+    if (attachment.first_decodable_time > attachment.interval.begin) {
+      add_period(Reason::resuming, {0s, attachment.first_decodable_time});
     }
     add_period(attachment.interval.end == kEndOfTime ? Reason::session_stopped : Reason::resuming,
                {attachment.last_frame_time + 10ms, kEndOfTime});

@@ -152,7 +152,7 @@ ResultTable build_fault_table(std::span<const FaultRecovery> recoveries) {
     table.add_row({{"time_s", to_seconds(recovery.time)},
                    {"action", get_enum_name(recovery.action)},
                    {"target", recovery.target},
-                   {"sessions", recovery.resume_times.get_sample_count()},
+                   {"sessions", recovery.resume_times.get_sample_count() - recovery.repeated_sample_count},
                    {"moved", recovery.moved_session_count},
                    {"median_resume_ms", recovery.resume_times.compute_quantile(0.5)},
                    {"worst_resume_ms", recovery.resume_times.compute_quantile(1)},

@@ -213,12 +213,25 @@ MovesByGroup sum_moves(const RunRecords& run, std::span<const std::vector<Sessio
   return moves;
 }
 
+ResultTable build_reroute_table(const Scenario& scenario, const MovesByGroup& moves) {
+  ResultTable table{"reroutes", "Reroutes that were no move, and the gap that each left in the picture"};
+  for (std::size_t index = 0; index < moves.size(); ++index) {
+    const Distribution& gaps = moves[index][MoveEvidence::reroute].gaps;
+    if (gaps.get_sample_count() == 0) continue;
+    table.add_row({{"group", scenario.groups[index].name},
+                   {"reroutes", gaps.get_sample_count()},
+                   {"median_gap_ms", gaps.compute_quantile(0.5)},
+                   {"worst_gap_ms", gaps.compute_quantile(1)}});
+  }
+  return table;
+}
+
 ResultTable build_move_table(const Scenario& scenario, const MovesByGroup& moves) {
   ResultTable table{"moves", "Moves between gateways, and the gap that each left in the picture"};
   for (std::size_t index = 0; index < moves.size(); ++index) {
     for (const MoveEvidence cause : kEnumValues<MoveEvidence>) {
       const MoveTotals& totals = moves[index][cause];
-      if (totals.gaps.get_sample_count() == 0) continue;
+      if (totals.gaps.get_sample_count() == 0 || cause == MoveEvidence::reroute) continue;
       table.add_row({{"group", scenario.groups[index].name},
                      {"cause", get_enum_name(cause)},
                      {"moves", totals.gaps.get_sample_count()},

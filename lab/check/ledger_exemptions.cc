@@ -77,9 +77,9 @@ IntervalSet find_unreported_periods(const RunRecords& run, const IntervalSet& fl
     for (const Fault& fault : run.gateways[gateway].faults) {
       const Interval reportable{fault.interval.begin, kill_time - kMaxReportDelay};
       const bool has_handed_over = std::ranges::any_of(session.attachments, [&](const Attachment& next) {
-        return reportable.contains(next.first_keyframe_time) &&
+        return reportable.contains(next.first_decodable_time) &&
                !run.gateways[next.gateway].is_faulty(
-                   {next.first_keyframe_time, next.first_keyframe_time + kMaxReportDelay});
+                   {next.first_decodable_time, next.first_decodable_time + kMaxReportDelay});
       });
       if (fault.interval.intersects({kill_time - promise::kMaxResumeTime, kill_time}) && !has_handed_over) {
         periods.push_back({fault.interval.begin - kMaxReportDelay, kill_time});

@@ -146,6 +146,8 @@ bool has_gateway_fault(const LostFrame& loss) {
 bool has_moved(const LostFrame& loss) {
   const Interval interval{loss.frame.capture_time - promise::kMaxResumeTime,
                           loss.outcome.time + promise::kMaxResumeTime};
+  // A reroute may end before the desktop has given the new gateway any other frame than resent ones.
+  if (std::ranges::any_of(loss.session.find_sends(loss.frame.frame_index), &SendRow::is_resent)) return true;
   return std::ranges::any_of(loss.session.attachments, [&](const Attachment& attachment) {
     return interval.contains(attachment.interval.end) ||
            has_fault(loss.run.gateways[attachment.gateway].faults, {Action::drain_gateway}, get_causal_interval(loss));

@@ -89,8 +89,8 @@ bool has_failover_losses(const SessionRecords& session, Interval interval) {
 }
 
 MoveEvidence find_move_cause(const RunRecords& run, const SessionRecords& session, const Attachment& source,
-                             GatewayId target) {
-  const Interval before{source.last_frame_time - promise::kMaxResumeTime, source.interval.end};
+                             GatewayId target, Duration decision_delay = {}) {
+  const Interval before{source.last_frame_time - promise::kMaxResumeTime, source.interval.end + decision_delay};
   const GatewayRecords& gateway = run.gateways[source.gateway];
   const auto is_failure = [&](const Fault& fault) {
     return fault.permits_failover && fault.event->action != Action::drain_gateway && fault.interval.intersects(before);
@@ -120,6 +120,123 @@ MoveEvidence find_move_cause(const RunRecords& run, const SessionRecords& sessio
   return MoveEvidence::none;
 }
 
+/// Returns the period in which a fault can have ended `source`.
+Interval get_reroute_window(const Attachment& source) {
+  return {std::max(source.interval.begin, source.last_frame_time - promise::kMaxResumeTime), source.interval.end};
+}
+
+bool has_interruption_over(const GatewayRecords& gateway, Interval interval, Duration length) {
+  return std::ranges::any_of(gateway.interruptions.find_intersecting(interval),
+                             [&](Interval interruption) { return interruption.get_length() > length; });
+}
+
+/// Returns whether attachment `index` began without the need for a keyframe: at a delta frame, after resent frames, or
+/// on a static screen.
+bool has_kept_references(const SessionRecords& session, std::size_t index) {
+  const Attachment& source = session.attachments[index - 1];
+  const Attachment& target = session.attachments[index];
+  if (has_failover_losses(session, {source.last_frame_time, source.interval.end})) return false;
+  const CapturedRow* previous = nullptr;
+  for (const CapturedRow& frame : select_rows(session.captured, {source.interval.begin, target.interval.begin + 1ns},
+                                              &CapturedRow::capture_time)) {
+    for (const SendRow& send : session.find_sends(frame.frame_index)) {
+      if (send.gateway != target.gateway) continue;
+      if (send.is_resent || !frame.is_keyframe || (previous != nullptr && previous->is_static())) return true;
+    }
+    previous = &frame;
+  }
+  return false;
+}
+
+/// Returns whether a reroute began attachment `index`.
+bool is_reroute(const RunRecords& run, const SessionRecords& session, std::size_t index) {
+  const Attachment& source = session.attachments[index - 1];
+  return permits_reroute(run.gateways[source.gateway], get_reroute_window(source)) &&
+         has_kept_references(session, index);
+}
+
+/// Returns whether a small frame reached `source` so late that one of its workers may have stalled. That leaves no
+/// silence on the wire, and the records cannot tell it from a late desktop.
+bool may_have_worker_stall(const RunRecords& run, const SessionRecords& session, const Attachment& source) {
+  constexpr std::uint32_t kMaxSmallFrameBytes = 16'000;
+  if (run.status.kind != RunKind::real && !run.scenario.cluster.gateway_core_count) return false;
+  const auto is_late = [&](const CapturedRow& frame) {
+    return frame.size_bytes <= kMaxSmallFrameBytes &&
+           std::ranges::any_of(session.find_sends(frame.frame_index), [&](const SendRow& send) {
+             return send.gateway == source.gateway && !send.is_resent &&
+                    send.enqueue_time - frame.capture_time > promise::kToleratedStall;
+           });
+  };
+  const Interval window{source.last_frame_time - promise::kMaxStall, source.interval.end};
+  return std::ranges::any_of(select_rows(session.captured, window, &CapturedRow::capture_time), is_late);
+}
+
+/// Returns whether attachment `index` had no frame later than a reroute may last.
+bool is_brief(const SessionRecords& session, std::size_t index) {
+  const Attachment& attachment = session.attachments[index];
+  return attachment.last_frame_time - attachment.interval.begin <= promise::kMaxRerouteTime;
+}
+
+/// Returns whether a reroute began attachment `index`, and the session returned in time to the same process.
+bool has_returned(const RunRecords& run, const SessionRecords& session, std::size_t index) {
+  if (index == 0 || index + 1 >= session.attachments.size() || !is_brief(session, index)) return false;
+  const Attachment& source = session.attachments[index - 1];
+  return session.attachments[index + 1].gateway == source.gateway && is_reroute(run, session, index) &&
+         !has_interruption_over(run.gateways[source.gateway], get_reroute_window(source),
+                                promise::kMaxReturnableFault) &&
+         !has_fault(run.gateways[source.gateway].faults, {Action::kill_gateway},
+                    {source.last_frame_time, session.attachments[index].interval.end});
+}
+
+/// The same for a reroute that has not returned. It is a move, and needs a cause by the time that its return was due.
+MoveEvidence find_reroute_cause(const RunRecords& run, const SessionRecords& session, std::size_t index) {
+  const Attachment& target = session.attachments[index];
+  if (is_brief(session, index)) {
+    // No frame was due after the return, or the session had a cause to leave its new gateway too.
+    const Duration return_time = target.interval.begin + promise::kMaxRerouteTime;
+    const auto later_ticks = select_rows(session.captured, {return_time, kEndOfTime}, &CapturedRow::capture_time);
+    const bool is_excused =
+        index + 1 == session.attachments.size()
+            ? session.plan.stop_time <= return_time ||
+                  (!later_ticks.empty() && std::ranges::all_of(later_ticks, &CapturedRow::is_static))
+            : find_move_cause(run, session, target, session.attachments[index + 1].gateway) != MoveEvidence::none;
+    if (is_excused) return MoveEvidence::reroute;
+  }
+  return find_move_cause(run, session, session.attachments[index - 1], target.gateway, promise::kMaxRerouteTime);
+}
+
+/// Judges the changes of gateway that only resent frames show, because no new frame followed them.
+void check_resent_frames(const CheckContext& context, const SessionRecords& session, ClauseResult& result) {
+  const RunRecords& run = context.run;
+  Duration judged_time = -kEndOfTime;
+  for (const SendRow& send : session.sends) {
+    const CapturedRow* frame = session.find_frame(send.frame_index);
+    if (!send.is_resent || frame == nullptr || send.enqueue_time < judged_time + promise::kFrameDeadline) continue;
+    const auto next = std::ranges::upper_bound(session.attachments, frame->capture_time, {},
+                                               [](const Attachment& item) { return item.interval.begin; });
+    if (next == session.attachments.begin()) continue;
+    Attachment source = *std::prev(next);
+    const bool has_attachment =
+        source.gateway == send.gateway || (next != session.attachments.end() && next->gateway == send.gateway);
+    if (has_attachment) continue;
+    judged_time = send.enqueue_time;
+    source.last_frame_time = frame->capture_time;
+    source.interval.end = send.enqueue_time;
+    result.judge_timed_case(
+        permits_reroute(run.gateways[source.gateway], get_reroute_window(source)) ||
+            find_move_cause(run, session, source, send.gateway) != MoveEvidence::none,
+        [&] {
+          return context.rig.explains_interruption(session, {frame->capture_time, send.enqueue_time}) ||
+                 may_have_worker_stall(run, session, source);
+        },
+        [&] {
+          return fmt::format("{} resent frames of gateway {} to {} at {:.3f} s, with no fault, stall or drain",
+                             run.describe_session(session), source.gateway, send.gateway,
+                             to_seconds(send.enqueue_time));
+        });
+  }
+}
+
 bool is_optional(MoveEvidence cause) {
   return cause == MoveEvidence::degraded || cause == MoveEvidence::load || cause == MoveEvidence::count;
 }
@@ -133,8 +250,14 @@ Duration find_move_gap(std::span<const Picture> pictures, Duration move_time) {
 
 }  // namespace
 
+bool permits_reroute(const GatewayRecords& gateway, Interval interval) {
+  return has_interruption_over(gateway, interval, promise::kToleratedStall) || gateway.hangs.intersects(interval) ||
+         gateway.has_gray_failure(interval) || has_fault(gateway.faults, {Action::kill_gateway}, interval);
+}
+
 std::vector<SessionMove> check_moves(const CheckContext& context, const SessionRecords& session,
                                      ClauseResults& results) {
+  check_resent_frames(context, session, results[Clause::failover_cause]);
   if (session.attachments.size() < 2) return {};
   const RunRecords& run = context.run;
   std::vector<std::vector<Picture>> monitor_pictures;
@@ -143,14 +266,41 @@ std::vector<SessionMove> check_moves(const CheckContext& context, const SessionR
   for (std::size_t index = 1; index < session.attachments.size(); ++index) {
     const Attachment& source = session.attachments[index - 1];
     const GatewayId target = session.attachments[index].gateway;
-    const MoveEvidence cause = find_move_cause(run, session, source, target);
+    Duration gap{};
+    for (const auto& pictures : monitor_pictures) gap = std::max(gap, find_move_gap(pictures, source.interval.end));
+    MoveEvidence cause = find_move_cause(run, session, source, target);
+    const bool was_forced =
+        cause == MoveEvidence::drain || cause == MoveEvidence::rejoin ||
+        has_fault(run.gateways[source.gateway].faults, {Action::kill_gateway}, get_reroute_window(source)) ||
+        (cause == MoveEvidence::fault &&
+         has_interruption_over(run.gateways[source.gateway], get_reroute_window(source), promise::kMaxStall));
+    if (has_returned(run, session, index - 1) && !was_forced) continue;
+    if (has_returned(run, session, index)) {
+      const bool is_move =
+          has_interruption_over(run.gateways[source.gateway], get_reroute_window(source), promise::kMaxStall);
+      cause = is_move ? MoveEvidence::fault : MoveEvidence::reroute;
+    } else if (cause == MoveEvidence::none && is_reroute(run, session, index)) {
+      cause = find_reroute_cause(run, session, index);
+    }
+    if (cause == MoveEvidence::none && index > 1 && is_brief(session, index - 1) &&
+        is_reroute(run, session, index - 1)) {
+      // The session may have returned, and have left its first gateway again before the next frame.
+      const Attachment& origin = session.attachments[index - 2];
+      if (origin.gateway != target) cause = find_move_cause(run, session, origin, target, source.interval.get_length());
+    }
     const bool is_required = !is_optional(cause) || run.gateways[source.gateway].has_gray_failure(source.interval);
     const bool is_reversal = !is_required && index > 1 && is_optional(moves.back().cause) &&
                              session.attachments[index - 2].gateway == target &&
                              source.interval.get_length() < kMinReturnTime;
     results[Clause::failover_cause].judge_timed_case(
         cause != MoveEvidence::none && !is_reversal,
-        [&] { return context.rig.explains_interruption(session, {source.last_frame_time, source.interval.end}); },
+        [&] {
+          const bool may_be_return =
+              index > 1 && session.attachments[index - 2].gateway == target && is_brief(session, index - 1);
+          return context.rig.explains_interruption(session, {source.last_frame_time, source.interval.end}) ||
+                 (may_have_worker_stall(run, session, source) && has_kept_references(session, index)) ||
+                 (may_be_return && may_have_worker_stall(run, session, session.attachments[index - 2]));
+        },
         [&] {
           return fmt::format(
               "{} moved from gateway {} to {} at {:.3f} s, {}", run.describe_session(session), source.gateway, target,
@@ -158,8 +308,6 @@ std::vector<SessionMove> check_moves(const CheckContext& context, const SessionR
               is_reversal ? fmt::format("which it had left {:.3f} s before", to_seconds(source.interval.get_length()))
                           : "with no fault or drain, and no more degradation or overload than there");
         });
-    Duration gap{};
-    for (const auto& pictures : monitor_pictures) gap = std::max(gap, find_move_gap(pictures, source.interval.end));
     moves.push_back({cause, gap});
   }
   return moves;

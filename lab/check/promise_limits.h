@@ -34,6 +34,10 @@ inline constexpr Duration kMaxHostLossDoubt = 100ms;
 inline constexpr Duration kMaxResumeTime = 2s;
 /// The longest pause of a gateway that is a stall, which must move no session. A longer one is a fault.
 inline constexpr Duration kMaxStall = 300ms;
+/// A reroute after such a stall is no move if the session returns within this time.
+inline constexpr Duration kMaxRerouteTime = 5s;
+/// No end can measure a stall exactly, so a reroute may also return after a fault of up to this length. It is a move.
+inline constexpr Duration kMaxReturnableFault = 1s;
 inline constexpr double kMinResumeMbps = 4;
 inline constexpr double kMaxResumeLossPercent = 2;
 /// A path with a longer one-way delay gets kLongPathRoundTripCount more round trips to resume.

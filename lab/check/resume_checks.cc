@@ -5,6 +5,7 @@
 #include <map>
 
 #include "lab/check/keyframe_fit.h"
+#include "lab/check/move_checks.h"
 #include "lab/check/pictures.h"
 #include "lab/check/promise_limits.h"
 
@@ -15,9 +16,11 @@ namespace {
 struct Interruption {
   GatewayId gateway = 0;
   Interval interval;
+  bool is_drain = false;
 };
 
 /// Returns the outcome that ends `interruption`: a keyframe from another gateway, or any frame captured after its end.
+/// A drain ends with any frame from another gateway, and resume_keyframe judges whether that needs a keyframe.
 /// Returns null if there is none.
 const OutcomeRow* find_resume(const SessionRecords& session, const GroupRecords& group, Interruption interruption) {
   bool has_keyframe = false;
@@ -29,9 +32,21 @@ const OutcomeRow* find_resume(const SessionRecords& session, const GroupRecords&
       has_keyframe |=
           outcome.is_shown || has_fault(group.faults, {Action::pause_clients}, {frame->capture_time, outcome.time});
     }
-    if (outcome.is_shown && (has_keyframe || frame->capture_time >= interruption.interval.end)) return &outcome;
+    const bool has_drained = interruption.is_drain && outcome.gateway != interruption.gateway;
+    if (outcome.is_shown && (has_keyframe || has_drained || frame->capture_time >= interruption.interval.end))
+      return &outcome;
   }
   return nullptr;
+}
+
+/// Returns when the screen next changed after the last picture from before `time`, or kEndOfTime.
+Duration find_unshown_change_time(const RunRecords& run, const SessionRecords& session, Duration time) {
+  const std::vector<Picture> pictures = list_pictures(run, session);
+  const auto next = std::partition_point(pictures.begin() + 1, pictures.end(),
+                                         [&](const Picture& picture) { return picture.shown.begin < time; });
+  const Duration stale_time = std::prev(next)->stale_time;
+  return stale_time == kEndOfTime ? kEndOfTime
+                                  : stale_time - run.get_group(session).link.get_settings(stale_time).delay;
 }
 
 /// Returns when the session last showed a frame in `interval`, or else its begin.
@@ -86,14 +101,22 @@ class ResumeChecker {
                            .action = action,
                            .is_gray = is_gray,
                            .target = fmt::format("gateway {}", failure.gateway)};
+    std::set<const SessionRecords*> interrupted_sessions;
+    std::set<const SessionRecords*> moved_sessions;
     for (const AttachedSession& member : run_.gateways[failure.gateway].attached_sessions) {
       const Interval affected = member.interval.clip_to(failure.interval);
       if (is_gray ? affected.get_length() == 0s : !member.interval.contains(recovery.time)) continue;
+      const auto sample_count = recovery.resume_times.get_sample_count();
       bool has_moved = false;
       for (const SessionRecords& monitor : member.session->get_monitors()) {
-        has_moved |= check_monitor(monitor, {failure.gateway, {affected.begin, failure.interval.end}}, recovery);
+        has_moved |= check_monitor(monitor, {failure.gateway, {affected.begin, failure.interval.end}, failure.is_drain},
+                                   recovery);
       }
-      if (has_moved) ++recovery.moved_session_count;
+      // A session that returns from a reroute meets a gray failure twice.
+      const auto added_count = recovery.resume_times.get_sample_count() - sample_count;
+      if (added_count > 0 && !interrupted_sessions.insert(member.session).second)
+        recovery.repeated_sample_count += added_count;
+      if (has_moved && moved_sessions.insert(member.session).second) ++recovery.moved_session_count;
     }
     return recovery;
   }
@@ -116,10 +139,14 @@ class ResumeChecker {
     const OutcomeRow* resume = find_resume(session, run_.get_group(session), interruption);
     Duration resume_time = resume != nullptr ? resume->time : kEndOfTime;
     const bool has_moved = resume != nullptr && resume->gateway != interruption.gateway;
-    // A draining gateway streams until the session moves, so that interruption starts with its last frame.
-    const Duration start_time = recovery.action == Action::drain_gateway
-                                    ? find_last_show_time(session, {interruption.interval.begin, resume_time})
-                                    : interruption.interval.begin;
+    Duration start_time = interruption.interval.begin;
+    // A draining gateway streams until the session moves, so that interruption starts with its last frame, or with the
+    // next change of a static screen.
+    if (interruption.is_drain) {
+      start_time = std::max(find_last_show_time(session, {start_time, resume_time}),
+                            find_unshown_change_time(run_, session, resume_time));
+      if (start_time == kEndOfTime) return false;
+    }
     const Duration limit = recovery.is_gray ? promise::kMaxGrayResumeTime : promise::kMaxResumeTime;
     const Duration deadline =
         compute_resume_deadline(context_, session, Clause::resume_time, start_time, limit, interruption.gateway);
@@ -151,19 +178,108 @@ class ResumeChecker {
   ClauseResult& result_;
 };
 
-void check_resume_keyframes(const CheckContext& context, const SessionRecords& session, ClauseResults& results) {
+/// A decoded frame from another gateway than the previous one.
+struct GatewayChange {
   const OutcomeRow* previous = nullptr;
+  const OutcomeRow* outcome = nullptr;
+  Interval captured;        // From the previous frame to this one.
+  Duration arrival_time{};  // The capture time of the first frame from the previous gateway.
+  bool has_loss = false;    // A frame or a change of the screen between the two, or one of them, was not shown.
+};
+
+std::vector<GatewayChange> list_gateway_changes(const SessionRecords& session) {
+  std::vector<GatewayChange> changes;
+  GatewayChange change;
   for (const OutcomeRow& outcome : session.outcomes) {
     const CapturedRow* frame = session.find_frame(outcome.frame_index);
-    if (!(outcome.is_shown || outcome.is_decoded) || frame == nullptr) continue;
-    if (previous != nullptr && previous->gateway != outcome.gateway) {
-      results[Clause::resume_keyframe].judge_case(frame->is_keyframe, [&] {
-        return fmt::format("{} changed from gateway {} to {} at frame {}, which is no keyframe",
-                           context.run.describe_session(session), previous->gateway, outcome.gateway,
-                           outcome.frame_index);
-      });
+    if (frame == nullptr) continue;
+    change.has_loss |= !outcome.is_shown && !frame->is_static();
+    if (!(outcome.is_shown || outcome.is_decoded)) continue;
+    change.outcome = &outcome;
+    change.captured.end = frame->capture_time;
+    const bool is_arrival = change.previous == nullptr || change.previous->gateway != outcome.gateway;
+    if (is_arrival && change.previous != nullptr) changes.push_back(change);
+    change = {.previous = &outcome,
+              .captured = {frame->capture_time},
+              .arrival_time = is_arrival ? frame->capture_time : change.arrival_time,
+              .has_loss = !outcome.is_shown};
+  }
+  return changes;
+}
+
+/// When a keyframe is due after a change of gateway that kept the decoder's references.
+struct KeyframeDuty {
+  Duration start_time{};
+  Duration limit = promise::kMaxResumeTime;
+};
+
+/// Returns the duty from the deaths and faults of over 300 ms that `change` has followed, and from the gray failures
+/// unless it `is_temporary`.
+std::optional<KeyframeDuty> find_fault_duty(const RunRecords& run, const GatewayChange& change, bool is_temporary) {
+  const GatewayRecords& gateway = run.gateways[change.previous->gateway];
+  std::optional<KeyframeDuty> duty;
+  const auto add_fault = [&](Interval fault, Duration limit) {
+    if (!fault.intersects({change.captured.begin, change.outcome->time}) || fault.get_length() <= promise::kMaxStall)
+      return;
+    // A fault that began before the session's arrival counts from that.
+    const Duration start_time = std::max(fault.begin, change.arrival_time);
+    if (!duty || start_time + limit < duty->start_time + duty->limit) duty = {start_time, limit};
+  };
+  for (const Fault& fault : gateway.faults) {
+    if (fault.permits_failover && fault.event->action != Action::drain_gateway)
+      add_fault(fault.interval, promise::kMaxResumeTime);
+  }
+  for (const Interval& hang : gateway.hangs.get_intervals()) add_fault(hang, promise::kMaxResumeTime);
+  for (const GrayFailure& failure : gateway.gray_failures) {
+    if (!is_temporary) add_fault(failure.interval, promise::kMaxGrayResumeTime);
+  }
+  return duty;
+}
+
+void check_resume_keyframes(const CheckContext& context, const SessionRecords& session, ClauseResults& results) {
+  const RunRecords& run = context.run;
+  ClauseResult& result = results[Clause::resume_keyframe];
+  const std::vector<GatewayChange> changes = list_gateway_changes(session);
+  for (const GatewayChange& change : changes) {
+    const OutcomeRow& outcome = *change.outcome;
+    const GatewayId source = change.previous->gateway;
+    const auto was_rerouted = [&](const GatewayChange& item) {
+      return permits_reroute(run.gateways[item.previous->gateway],
+                             {item.captured.begin - promise::kMaxResumeTime, item.outcome->time});
+    };
+    const auto is_return = [&](const GatewayChange& reroute, const GatewayChange& next) {
+      return was_rerouted(reroute) && next.outcome->gateway == reroute.previous->gateway &&
+             next.captured.begin - reroute.captured.end <= promise::kMaxRerouteTime;
+    };
+    const bool is_part_of_reroute = (&change != changes.data() && is_return(*(&change - 1), change)) ||
+                                    (&change != &changes.back() && is_return(change, *(&change + 1)));
+    std::optional<KeyframeDuty> duty = find_fault_duty(run, change, is_part_of_reroute);
+    if (!duty && !is_part_of_reroute && change.has_loss) duty = {change.captured.end};
+    if (!duty || session.find_frame(outcome.frame_index)->is_keyframe) {
+      result.judge_case(true, [] { return std::string(); });
+      continue;
     }
-    previous = &outcome;
+    // If the new gateway fails too, the next one may be the first again.
+    const bool has_next_fault =
+        run.gateways[outcome.gateway].is_faulty({duty->start_time, duty->start_time + duty->limit});
+    const OutcomeRow* keyframe = find_resume(
+        session, run.get_group(session),
+        {has_next_fault ? static_cast<GatewayId>(run.gateways.size()) : source, {duty->start_time, kEndOfTime}});
+    const Duration time = keyframe != nullptr ? keyframe->time : kEndOfTime;
+    const Duration deadline =
+        compute_resume_deadline(context, session, Clause::resume_time, duty->start_time, duty->limit, source);
+    if (deadline == kEndOfTime && time > duty->start_time + duty->limit) {
+      ++result.exempt_count;
+      continue;
+    }
+    result.judge_timed_case(
+        time <= deadline,
+        [&] { return context.rig.explains_failure(session, {duty->start_time, time}, time - deadline); },
+        [&] {
+          return fmt::format(
+              "{} changed from gateway {} to {} at frame {}, which is no keyframe, and showed none by {:.3f} s",
+              run.describe_session(session), source, outcome.gateway, outcome.frame_index, to_seconds(deadline));
+        });
   }
 }
 
@@ -236,7 +352,8 @@ std::vector<std::vector<FaultRecovery>> check_resumes(const CheckContext& contex
   for (const GatewayId gateway : run.judged_gateways) {
     for (const Fault& fault : run.gateways[gateway].faults) {
       if (!fault.permits_failover || fault.is_gray) continue;
-      recoveries[gateway].push_back(checker.check_failure({gateway, fault.interval}, fault.event->action, false));
+      recoveries[gateway].push_back(checker.check_failure(
+          {gateway, fault.interval, fault.event->action == Action::drain_gateway}, fault.event->action, false));
     }
     for (const Interval& hang : run.gateways[gateway].hangs.get_intervals()) {
       recoveries[gateway].push_back(checker.check_failure({gateway, hang}, Action::pause_gateway, false));

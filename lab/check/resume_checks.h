@@ -10,8 +10,9 @@ struct FaultRecovery {
   Duration time{};
   Action action = Action::kill_gateway;
   bool is_gray = false;
-  std::string target;         // The gateway or the group.
-  Distribution resume_times;  // In milliseconds.
+  std::string target;                      // The gateway or the group.
+  Distribution resume_times;               // In milliseconds.
+  std::int64_t repeated_sample_count = 0;  // Of `resume_times`: those after a session's first interruption.
   std::int64_t moved_session_count = 0;
 };
 

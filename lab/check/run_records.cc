@@ -113,15 +113,15 @@ std::vector<Attachment> find_attachments(const SessionRecords& session) {
   std::vector<Attachment> attachments;
   for (const SendRow& send : session.sends) {
     const CapturedRow* frame = session.find_frame(send.frame_index);
-    if (frame == nullptr) continue;
+    if (frame == nullptr || send.is_resent) continue;
     if (attachments.empty() || attachments.back().gateway != send.gateway) {
       if (!attachments.empty()) attachments.back().interval.end = frame->capture_time;
       attachments.push_back({.gateway = send.gateway, .interval = {frame->capture_time, kEndOfTime}});
     }
     Attachment& attachment = attachments.back();
     attachment.last_frame_time = frame->capture_time;
-    if (frame->is_keyframe) {
-      attachment.first_keyframe_time = std::min(attachment.first_keyframe_time, frame->capture_time);
+    if (frame->is_keyframe || !send.is_discarded) {
+      attachment.first_decodable_time = std::min(attachment.first_decodable_time, frame->capture_time);
     }
   }
   return attachments;

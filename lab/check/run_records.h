@@ -29,11 +29,11 @@ struct Fault {
 /// Sorts one session's rows by frame index, and keeps the last row that a gateway wrote for each frame.
 void merge_send_rows(std::vector<SendRow>& sends);
 
-/// Consecutive frames that a session's desktop gave to one gateway. The times are capture times.
+/// Consecutive frames that a session's desktop gave to one gateway first. The times are capture times.
 struct Attachment {
   GatewayId gateway = 0;
-  Interval interval;  // Until the next attachment begins.
-  Duration first_keyframe_time = kEndOfTime;
+  Interval interval;                           // Until the next attachment begins.
+  Duration first_decodable_time = kEndOfTime;  // Of a keyframe, or of a frame whose chain the gateway has taken over.
   Duration last_frame_time{};
 };
 

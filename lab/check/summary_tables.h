@@ -22,6 +22,7 @@ using MovesByGroup = std::vector<EnumArray<MoveEvidence, MoveTotals>>;
 
 [[nodiscard]] MovesByGroup sum_moves(const RunRecords& run, std::span<const std::vector<SessionMove>> moves_by_session);
 [[nodiscard]] ResultTable build_move_table(const Scenario& scenario, const MovesByGroup& moves);
+[[nodiscard]] ResultTable build_reroute_table(const Scenario& scenario, const MovesByGroup& moves);
 
 struct LinkChangeTimes {
   Distribution settling_times;

@@ -110,6 +110,7 @@ struct SendRow {
   bool is_discarded = false;
   LossReason reason = LossReason::unknown;
   std::uint8_t shard_index = 0;
+  bool is_resent = false;     // The desktop had given the frame to another gateway first. Zero padding in earlier runs.
   float unsent_fraction = 0;  // Padding in a run whose status file has version 1.
 };
 
