@@ -37,6 +37,7 @@ void TableTracer::record_frame(SessionId session_id, const FrameTransfer& transf
       .is_discarded = transfer.loss_reason.has_value(),
       .reason = transfer.loss_reason.value_or(LossReason::unknown),
       .shard_index = shard_index_,
+      .is_resent = transfer.is_resent,
       .unsent_fraction = transfer.unsent_fraction,
   });
 }

@@ -129,7 +129,10 @@ def test_history_adds_up_to_the_ledger_table_and_the_frame_outcomes(lossy_run, a
     assert sum(row["shown_frames"] for row in minutes) == outcome_counts["shown"] > 0
     assert sum(row["lost_frames"] for row in minutes) == outcome_counts["lost"]
     assert sum(row["moves_session_start"] for row in minutes) == 4
-    assert list(minutes[0])[-9:-7] == ["bottleneck_seconds_desktop_link", "moves_count"]
+    columns = list(minutes[0])
+    added_columns = columns[columns.index("frame_record") + 1 :]
+    assert added_columns[:2] == ["bottleneck_seconds_desktop_link", "moves_count"]
+    assert added_columns[-1] == "reroutes"
 
 
 def test_filters_and_formats(archive):

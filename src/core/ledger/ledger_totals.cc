@@ -131,7 +131,9 @@ void derive_quality(const GatewayRecord& gateway, const ClientRecord& client, Le
   totals.unsmooth_seconds = client.observed_seconds - totals.smooth_seconds;
   std::ranges::copy(gateway.bottleneck_seconds.values, totals.bottleneck_seconds.values.begin());
   totals.bottleneck_seconds[Bottleneck::desktop_link] += clamp_counter(gateway.version >> kFormat3DesktopLinkShift);
-  totals.move_counts[gateway.activation_cause] = gateway.identity.epoch != 0 ? 1 : 0;
+  totals.move_counts[gateway.activation_cause] =
+      gateway.identity.epoch != 0 && !gateway.activations.value.is_reroute_only ? 1 : 0;
+  totals.reroute_count = gateway.activations.value.reroute_count;
   totals.downstream_audio = derive_audio(client.downstream_audio.value);
   totals.upstream_audio = derive_audio(client.upstream_audio.value);
 }

@@ -35,7 +35,8 @@ struct LedgerTotals {
   std::int64_t smooth_seconds = 0;
   std::int64_t unsmooth_seconds = 0;
   EnumArray<Bottleneck, std::int64_t> bottleneck_seconds;
-  EnumArray<MoveCause, std::int64_t> move_counts;  // Activations, by cause.
+  EnumArray<MoveCause, std::int64_t> move_counts;  // Starts and moves, by cause.
+  std::int64_t reroute_count = 0;                  // Reroutes and returns.
   AudioTotals downstream_audio;
   AudioTotals upstream_audio;
 

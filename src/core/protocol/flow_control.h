@@ -12,6 +12,30 @@ struct BatchDelays {
   ShortDuration cursor;
 };
 
+/// How far the primary has come. A reroute decides from it which frames to resend.
+struct FlowProgress {
+  FrameIndex unsent_index = 0;       // Every earlier frame has left once, or was discarded.
+  bool is_feedback_overdue = false;  // The client's, for a datagram that it should have confirmed.
+  bool is_keyframe_pending = false;  // See ClientStatus::unrefreshed_monitors.
+  ShortDuration remaining_duration;  // Of frame `unsent_index` on the client's link. It is 0 unless that has started.
+
+  struct Packed {
+    FrameIndex unsent_index = 0;
+    std::uint32_t flags = 0;  // With the milliseconds of `remaining_duration` above the two lowest bits.
+  };
+
+  [[nodiscard]] Packed pack_members() const {
+    return {unsent_index,
+            (remaining_duration.milliseconds * 4U) + (is_feedback_overdue ? 2 : 0) + (is_keyframe_pending ? 1 : 0)};
+  }
+  [[nodiscard]] static FlowProgress unpack_members(const Packed& packed) {
+    return {packed.unsent_index,
+            (packed.flags & 2) != 0,
+            (packed.flags & 1) != 0,
+            {static_cast<std::uint16_t>(packed.flags / 4)}};
+  }
+};
+
 /// How much a desktop may send to its primary gateway. It is part of every SessionUpdate, and zero on a standby.
 struct FlowControl {
   PayloadRate rate_target;

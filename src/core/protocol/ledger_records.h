@@ -116,6 +116,24 @@ struct QuicControlCounters {
   bool operator==(const QuicControlCounters&) const = default;
 };
 
+/// What a connection's epochs mean for its session. It usually encodes in one byte.
+struct ActivationSummary {
+  bool is_observer = false;      // They are not the session's start and moves.
+  bool is_reroute_only = false;  // None has been a start or a move, so the record's `activation_cause` is void.
+  /// Those that were no move when they began: reroutes and returns. The record covers them all, and names the last.
+  std::uint32_t reroute_count = 0;
+
+  using Packed = std::uint64_t;
+
+  bool operator==(const ActivationSummary&) const = default;
+  [[nodiscard]] Packed pack_members() const {
+    return (Packed{reroute_count} * 4) + (is_reroute_only ? 2 : 0) + (is_observer ? 1 : 0);
+  }
+  [[nodiscard]] static ActivationSummary unpack_members(Packed packed) {
+    return {(packed & 1) != 0, (packed & 2) != 0, static_cast<std::uint32_t>(packed / 4)};
+  }
+};
+
 struct GatewayRecord {
   ConnectionIdentity identity;
   std::uint64_t version = 0;
@@ -125,7 +143,7 @@ struct GatewayRecord {
   EnumArray<Bottleneck, std::uint32_t> bottleneck_seconds;
   AddedField<3, Traffic> upstream_channels;  // Channel data forwarded to the desktop. It is not part of `sent`.
   AddedField<4, std::optional<CloseReason>> close_reason;
-  AddedField<4, bool> is_observer;  // Its epochs are not the session's start and moves.
+  AddedField<4, ActivationSummary> activations;
   AddedField<4, std::optional<QuicControlCounters>> quic_control;
 
   bool operator==(const GatewayRecord&) const = default;

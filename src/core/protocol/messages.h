@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/base/bytes.h"
+#include "core/protocol/continuation.h"
 #include "core/protocol/flow_control.h"
 #include "core/protocol/forwarded_messages.h"
 #include "core/protocol/heartbeat.h"
@@ -189,17 +190,17 @@ inline constexpr Duration kDestinationSearchTimeout = 2s;
   return cause == MoveCause::overload || cause == MoveCause::rebalance || cause == MoveCause::count;
 }
 
-/// Asks a standby to keep a session slot for a planned move, while the primary still streams.
+/// Asks a standby to keep a session slot for a planned move or a reroute.
 struct ReservationRequest {
   MoveRequest move;
 };
 
 inline constexpr Duration kReservationLifetime = 1s;
-/// The transmission time of the keyframe of a planned move, which is most of the gap in the picture.
-inline constexpr Duration kMoveKeyframeDuration = 60ms;
+/// The budget of a keyframe that a desktop grants itself lasts this long at the rate target.
+inline constexpr Duration kOwnKeyframeDuration = 60ms;
 
 struct ReservationAnswer {
-  std::optional<PayloadBytes> keyframe_budget;  // For the first frame. Unset if the gateway refuses.
+  bool is_granted = false;
 };
 
 /// Makes this gateway the primary. It answers with a SessionUpdate whose `answered_epoch` is `epoch`.
@@ -211,7 +212,9 @@ struct Activate {
   EncoderCapabilities encoder;
   PayloadBytes last_keyframe_size;  // Of the last granted keyframe; 0 if there was none.
   PathEstimate path;
-  bool is_keyframe_next = false;  // The frame at `first_frame_index` follows at once, and needs no grant.
+  /// With `continuation`, by monitor id: the newest tick at which the screen changed, which may never be shown.
+  std::vector<std::optional<FrameIndex>> newest_change_indexes;
+  std::optional<Continuation> continuation;
 };
 
 /// Closes a client connection, such as that of a device that a newer one replaced.
@@ -242,7 +245,7 @@ struct AttachedClient {
   Epoch highest_epoch = 0;
   std::optional<FrameIndex> next_frame_index;
   PathEstimate path;
-  GatewayRecord checkpoint;  // `identity.epoch` is nonzero exactly when this gateway is the primary.
+  GatewayRecord checkpoint;  // `identity.epoch` is that of the connection's last activation.
 };
 
 /// A change of a ledger record reaches the desktop within this time.
@@ -250,6 +253,9 @@ inline constexpr Duration kCheckpointInterval = 75ms;
 /// The same while a light session's frames have this `max_echo_delay`, for the counts that the client's reports
 /// confirm within kCheckpointInterval.
 inline constexpr Duration kSteadyCheckpointInterval = 160ms;
+
+/// An update that is due this soon goes with the current frame, which saves the gateway a wake-up.
+inline constexpr Duration kUpdateSlack = 20ms;
 
 /// The heartbeat echo, ledger checkpoint and rate target. Also sent after Welcome and when the client changes.
 struct SessionUpdate {
@@ -263,6 +269,7 @@ struct SessionUpdate {
   FlowControl flow_control;
   std::optional<FrameRate> frame_rate_target;
   std::optional<ShortDuration> client_lateness;  // See ClientStatus::lateness.
+  std::optional<FlowProgress> progress;          // Only from the primary of a session that has a standby.
 };
 
 /// The closed record of a client connection. The desktop hands it to another gateway, which makes a second copy.
@@ -286,7 +293,7 @@ struct ObserverRefusal {
 using DesktopToGateway =
     MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat, FrameHeader, CursorUpdate,
                    LossNotice, Activate, DetachClient, ReservationRequest, FrameOffer, DeferredMessage, ReferralRequest,
-                   OpenMonitors, ObserverRefusal>;
+                   OpenMonitors, ObserverRefusal, SuspendFlow, ConfirmReroute>;
 using GatewayToDesktop =
     MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate, FinalCheckpoint,
                    KeyframeGrant, LossNotice, MoveRequest, HelloRequest, ResumptionToken, ReservationAnswer,
@@ -317,6 +324,8 @@ struct ClientStatus {
   std::optional<ShortDuration> lateness;    // Of this connection's recent echoes, if that is significant.
   /// By monitor id. Unset while the client knows only the first monitor.
   std::optional<std::vector<MonitorStatus>> monitors;
+  /// The monitors that have shown no keyframe since a Continuation that needs one.
+  std::optional<MonitorMask> unrefreshed_monitors;
 };
 
 /// How well a gateway serves one client. It encodes in one byte.
@@ -348,6 +357,7 @@ struct ClientEcho {
   ShortDuration heartbeat_interval;  // Unless 0, it replaces the usual one of a static screen or a standby.
   std::optional<ComparisonPlan> comparison_plan;
   std::optional<QueueReport> network_queue;  // From another client in the same network.
+  std::optional<Continuation> continuation;  // From Activate, until the client has confirmed the epoch.
 };
 
 /// The client holds a SignedCheckpoint that counts this many datagrams as sent.

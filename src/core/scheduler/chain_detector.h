@@ -8,12 +8,9 @@ namespace vuora {
 /// replaces only the frames of its own chain, and does not name that chain.
 class ChainDetector {
  public:
-  /// The next keyframe answers a grant that the desktop has issued itself, for a planned move.
-  void expect_answer() { is_answer_next_ = has_several_keyframes_ = true; }
-
   /// `is_granted` marks the answer to a grant.
   void add_frame(const FrameDescriptor& frame, bool is_granted) {
-    if (frame.is_keyframe() && (std::exchange(is_answer_next_, false) || is_granted)) {
+    if (frame.is_keyframe() && is_granted) {
       answer_time_ = frame.capture_time;
       had_several_keyframes_ = std::exchange(has_several_keyframes_, false);
     } else if (frame.is_keyframe()) {
@@ -55,7 +52,6 @@ class ChainDetector {
   FrameIndex keyframe_chain_end_index_ = 0;  // The last frame that descends from the newest keyframe.
   FrameIndex interleaving_end_index_ = 0;
   bool has_skipped_frame_ = false;
-  bool is_answer_next_ = false;
   // Whether the newest answer, and the one before it, had further keyframes and no storm after them. Static monitors
   // show their chains in no other way.
   bool has_several_keyframes_ = false;

@@ -64,6 +64,12 @@ class FrameQueue {
   /// Returns the next frame to start.
   [[nodiscard]] std::optional<Frame> pop_frame(Timestamp now);
 
+  /// Removes the oldest frame if it is before `end_index`. It remains a valid reference.
+  [[nodiscard]] std::optional<Frame> remove_frame_before(FrameIndex end_index) {
+    return get_first_index().value_or(end_index) < end_index ? std::optional(remove_entry(entries_.begin()))
+                                                             : std::nullopt;
+  }
+
   /// Records that the client cannot decode frame `index`, and discards the frames that depend on it.
   void invalidate_frame(FrameIndex index, Timestamp now);
   void expire_frames(Timestamp now);
@@ -74,11 +80,16 @@ class FrameQueue {
     return is_empty() ? kNever : entries_.front().frame.send_deadline;
   }
   [[nodiscard]] Timestamp get_started_deadline() const { return started_deadline_; }
+  [[nodiscard]] std::optional<FrameIndex> get_first_index() const {
+    return is_empty() ? std::nullopt : std::optional(entries_.front().frame.descriptor.index);
+  }
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] WireBytes get_size() const { return size_; }
   [[nodiscard]] bool is_decodable(FrameIndex index) const { return references_.is_decodable(index); }
-  /// See ChainDetector::expect_answer.
-  void expect_answer() { chains_.expect_answer(); }
+  /// See ReferenceTracker::inherit_frames. Call it before the first frame.
+  void inherit_frames() { references_.inherit_frames(); }
+  /// See MonitorChains::inherit_head. Call it after track_monitors.
+  void inherit_head(MonitorId monitor_id, FrameIndex index) { monitors_->inherit_head(monitor_id, index); }
   /// See ChainDetector::continues_answer.
   [[nodiscard]] bool continues_answer(const FrameDescriptor& frame) const { return chains_.continues_answer(frame); }
   /// Returns whether such a keyframe is queued or being sent. The answer to another grant would discard it, or be late.

@@ -14,6 +14,9 @@ class MonitorChains {
     if (references.get_end_index() > 0) heads_[0].index = references.get_end_index() - 1;
   }
 
+  /// Makes the monitor's chain continue from a frame that another gateway has sent.
+  void inherit_head(MonitorId monitor_id, FrameIndex index) { heads_[monitor_id] = {index, true}; }
+
   /// Call before the tracker adds `frame`. Returns whether the frame is predicted from a decodable newest frame.
   [[nodiscard]] bool add_frame(const FrameDescriptor& frame) {
     for (Head& head : heads_) head.was_decodable = is_decodable(head);

@@ -13,6 +13,12 @@ class ReferenceTracker {
  public:
   explicit ReferenceTracker(FrameIndex first_index) : end_index_(first_index) { distances_.fill(kUndecodable); }
 
+  /// Makes every frame before the first index decodable, however old it is, until it is invalidated.
+  void inherit_frames() {
+    distances_.fill(0);
+    inherited_end_index_ = end_index_;
+  }
+
   /// Returns one past the newest index added.
   [[nodiscard]] FrameIndex get_end_index() const { return end_index_; }
 
@@ -23,7 +29,10 @@ class ReferenceTracker {
   /// Adds a frame whose index is at least get_end_index. Skipped indexes are undecodable.
   /// `has_old_reference` is whether the caller knows the reference to be decodable, however old it is.
   void add_frame(const FrameDescriptor& frame, bool has_old_reference = false) {
-    const bool has_reference = frame.is_keyframe() || has_old_reference || is_decodable(frame.get_reference_index());
+    const FrameIndex reference_index = frame.get_reference_index();
+    const bool has_reference =
+        frame.is_keyframe() || has_old_reference || is_decodable(reference_index) ||
+        (reference_index < inherited_end_index_ && end_index_ - reference_index > kMaxReferenceDistance);
     // After a long run of skipped indexes the reference leaves the window, and can no longer be invalidated.
     const std::uint16_t distance = frame.reference_distance < kMaxReferenceDistance ? frame.reference_distance : 0;
     const FrameIndex skipped_count = std::min(frame.index - end_index_, kMaxReferenceDistance);
@@ -59,6 +68,7 @@ class ReferenceTracker {
 
   FrameIndex end_index_;
   std::array<std::uint16_t, kMaxReferenceDistance> distances_{};
+  FrameIndex inherited_end_index_ = 0;
 };
 
 }  // namespace vuora

@@ -22,6 +22,7 @@ struct FrameTransfer {
   std::optional<LossReason> loss_reason;
   bool is_acknowledged = false;
   float unsent_fraction = 0;  // Of its bytes. Valid if `first_send_time` is set.
+  bool is_resent = false;     // Set only for a tracer: the desktop had given the frame to another gateway first.
 };
 
 class FrameTransferObserver {

@@ -318,10 +318,13 @@ Traffic PathSender::compute_message_traffic(std::size_t size) const {
 
 // Timers.
 
-bool PathSender::is_stalled(Timestamp now) const {
+bool PathSender::is_feedback_overdue(Duration margin, Timestamp now) const {
   const SentBurst* const oldest = history_.find_oldest_eliciting_burst();
-  if (oldest == nullptr || now - oldest->return_time <= status_.smoothed_round_trip + kStalledFeedbackDelay)
-    return false;
+  return oldest != nullptr && now - oldest->return_time > status_.smoothed_round_trip + margin;
+}
+
+bool PathSender::is_stalled(Timestamp now) const {
+  if (!is_feedback_overdue(kStalledFeedbackDelay, now)) return false;
   const PathDemand demand = get_demand({kMinDatagramSize});
   const bool is_at_in_flight_limit = demand.bulk_time == kNever && demand.bulk_size.count > 0;
   // A tunnel's send buffer can fill before that limit.

@@ -97,6 +97,10 @@ class PathSender final : private SentHistory::Listener {
   [[nodiscard]] const PathStatus& get_status() const { return status_; }
   /// Returns whether feedback is long overdue and fragments have stopped leaving, as in an outage of the link.
   [[nodiscard]] bool is_stalled(Timestamp now) const;
+  /// Returns whether the newest feedback is older than the tail loss timer permits.
+  [[nodiscard]] bool has_tail_timeout() const { return tail_timer_.has_expired(); }
+  /// Returns whether a datagram has had no feedback for `margin` beyond the round trip.
+  [[nodiscard]] bool is_feedback_overdue(Duration margin, Timestamp now) const;
 
   void list_hot_memory(SessionMemory& memory) const;
   void prefetch_next_frame() const { frames_.prefetch_next_frame(); }

@@ -22,6 +22,8 @@ class TailLossTimer {
   void record_expiry(Timestamp now);
 
   [[nodiscard]] Timestamp get_expiry_time() const { return std::min(tail_timeout_, pause_timeout_); }
+  /// Returns whether it has expired since feedback last covered new datagrams.
+  [[nodiscard]] bool has_expired() const { return expiry_count_ > 0; }
 
  private:
   void arm_timer(Duration client_idle_time, Timestamp now);

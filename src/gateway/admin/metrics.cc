@@ -58,6 +58,10 @@ void add_session_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
   metrics.add_value("sessions_without_standby", "Active sessions with no live standby.", status.missing_standby_count);
   metrics.add_values("activations_total", "Sessions that started on or moved to this gateway.", "cause",
                      status.counters.activation_counts);
+  metrics.add_value("reroutes_total", "Sessions that were rerouted to this gateway. One that stays is also a move.",
+                    status.counters.reroute_count);
+  metrics.add_value("reroute_returns_total", "Rerouted sessions that returned to this gateway.",
+                    status.counters.reroute_return_count);
   metrics.add_value("slow_resumes_total", "Activations after which the client decoded no frame for 1.4 s.",
                     status.counters.slow_resume_count);
   metrics.add_values("rejections_total", "Input that was refused or limited.", "reason",

@@ -102,7 +102,8 @@ Json describe_minute(const MinuteTotals& minute) {
               {"shown_frames", totals.shown_frame_count},
               {"lost_frames", lost_frame_count},
               {"main_loss_reason", lost_frame_count > 0 ? Json(get_enum_name(main_reason)) : Json()},
-              {"moves", sum_causes(totals.move_counts) - totals.move_counts[MoveCause::session_start]}});
+              {"moves", sum_causes(totals.move_counts) - totals.move_counts[MoveCause::session_start]},
+              {"reroutes", totals.reroute_count}});
   return row;
 }
 
@@ -146,26 +147,29 @@ Json describe_gateway(const GatewaySnapshot& snapshot) {
   const LedgerHealth& health = snapshot.ledger_health;
   const std::optional<DegradationCause> cause = snapshot.status.degradation_cause;
   Json report = summarize_gateway(snapshot);
-  report.update({{"debt_bytes", snapshot.status.uplink.debt.count},
-                 {"forgiven_debt_bytes", snapshot.status.uplink.forgiven_debt.count},
-                 {"uplink_loss_percent", snapshot.status.uplink.health.uplink_loss_fraction * 100},
-                 {"stall_percent", snapshot.status.uplink.health.stall_fraction * 100},
-                 {"degradation_cause", cause ? Json(get_enum_name(*cause)) : Json()},
-                 {"shown_frames", snapshot.ledger.shown_frame_count},
-                 {"lost_frames", sum_causes(snapshot.ledger.lost_frame_counts)},
-                 {"active_observers", snapshot.status.observer_count},
-                 {"fleet_members", snapshot.member_count},
-                 {"directory_connected", snapshot.is_directory_connected},
-                 {"policy_entries", snapshot.policy_entry_count},
-                 {"policy_revision", snapshot.policy_revision},
-                 {"policy_members", fmt::format("{}", fmt::join(snapshot.policy_member_ids, " "))},
-                 {"awaited_gateways", fmt::format("{}", fmt::join(snapshot.awaited_gateway_ids, " "))},
-                 {"disk_error", health.disk.current_error},
-                 {"archive_error", health.archive.current_error},
-                 {"archive_backlog_s", to_seconds(health.archive_backlog_age)},
-                 {"sessions", Json::array()},
-                 {"ledger", Json::array()},
-                 {"accounts", Json::array()}});
+  report.update(
+      {{"debt_bytes", snapshot.status.uplink.debt.count},
+       {"forgiven_debt_bytes", snapshot.status.uplink.forgiven_debt.count},
+       {"uplink_loss_percent", snapshot.status.uplink.health.uplink_loss_fraction * 100},
+       {"stall_percent", snapshot.status.uplink.health.stall_fraction * 100},
+       {"degradation_cause", cause ? Json(get_enum_name(*cause)) : Json()},
+       {"shown_frames", snapshot.ledger.shown_frame_count},
+       {"lost_frames", sum_causes(snapshot.ledger.lost_frame_counts)},
+       {"active_observers", snapshot.status.observer_count},
+       {"moves", sum_causes(snapshot.ledger.move_counts) - snapshot.ledger.move_counts[MoveCause::session_start]},
+       {"reroutes", snapshot.status.counters.reroute_count},
+       {"fleet_members", snapshot.member_count},
+       {"directory_connected", snapshot.is_directory_connected},
+       {"policy_entries", snapshot.policy_entry_count},
+       {"policy_revision", snapshot.policy_revision},
+       {"policy_members", fmt::format("{}", fmt::join(snapshot.policy_member_ids, " "))},
+       {"awaited_gateways", fmt::format("{}", fmt::join(snapshot.awaited_gateway_ids, " "))},
+       {"disk_error", health.disk.current_error},
+       {"archive_error", health.archive.current_error},
+       {"archive_backlog_s", to_seconds(health.archive_backlog_age)},
+       {"sessions", Json::array()},
+       {"ledger", Json::array()},
+       {"accounts", Json::array()}});
   for (const AccountStatus& account : snapshot.status.accounts) {
     report["accounts"]
         .emplace_back(describe_account(account.settings))

@@ -33,7 +33,7 @@ GroupKey build_group_key(const LedgerEntry& entry, const std::set<GroupColumn>& 
 
 void add_history(LedgerGroups& groups, const ConnectionHistory& history, const LedgerQuery& query) {
   const LedgerEntry& latest = history.get_latest_entry();
-  const bool is_observer = latest.gateway && latest.gateway->record.is_observer.value;
+  const bool is_observer = latest.gateway && latest.gateway->record.activations.value.is_observer;
   GroupKey key = build_group_key(latest, query.group_by);
   for (auto& [minute, totals] : history.compute_minute_totals(query.now)) {
     if (!query.filter.minutes.contains(minute) || totals == LedgerTotals{}) continue;

@@ -50,6 +50,7 @@ class RowBuilder {
     add_audio_cells("upstream_audio", totals.upstream_audio);
     add_cell({"audio_record"}, describe_records(totals, totals.incomplete_audio_record_count));
     add_counter("sent_to_observers", {}, totals.sent_to_observers);
+    add_cell({"reroutes"}, totals.reroute_count);
     return cells_;
   }
 

@@ -70,17 +70,23 @@ void write_session_events(SqlConnection& connection, GatewayId uploader_id, cons
   std::vector<SqlValues> end_rows;
   for (const auto& [key, history] : contents) {
     const LedgerEntry latest = history.get_latest_entry(WallTime::min());
-    if (!latest.gateway || latest.get_identity().epoch == 0 || latest.gateway->record.is_observer.value) continue;
+    if (!latest.gateway || latest.get_identity().epoch == 0 || latest.gateway->record.activations.value.is_observer)
+      continue;
     const GatewayRecord& record = latest.gateway->record;
+    if (record.activations.value.is_reroute_only) continue;
     const auto encode_event = [&](bool is_end, Minute minute, std::string_view cause, std::chrono::milliseconds delay) {
       const std::chrono::milliseconds start = minute.time_since_epoch();
       return encode_row(record.identity.session_id, record.identity.connection_id, is_end ? 1U : 0U, 0U, 0U,
                         (now + delay).count(), std::clamp(now, start, start + 1min - 1ms).count(),
                         record.identity.gateway_id, record.identity.epoch, latest.account, cause);
     };
-    const auto activation = std::ranges::find_if(
-        history.get_entries(), [](const auto& item) { return item.second.get_identity().epoch != 0; });
-    activation_rows.push_back(encode_event(false, activation->first, get_enum_name(record.activation_cause), {}));
+    const auto activation = std::ranges::find_if(history.get_entries(), [](const auto& item) {
+      return item.second.get_identity().epoch != 0 &&
+             !(item.second.gateway && item.second.gateway->record.activations.value.is_reroute_only);
+    });
+    activation_rows.push_back(
+        encode_event(false, activation != history.get_entries().end() ? activation->first : latest.get_minute(),
+                     get_enum_name(record.activation_cause), {}));
     if (!has_ended_epoch(*latest.gateway, uploader_id)) continue;
     const std::optional<CloseReason> reason = record.close_reason.value;
     // A client that closes may be replaced by another, while the desktop runs on.

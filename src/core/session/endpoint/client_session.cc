@@ -26,6 +26,8 @@ constexpr std::size_t kMaxUnopenedFrameCount = 256;
 constexpr Duration kEndTimeout = 800ms;
 // A desktop that has reopened since its FinalOutcomes may be at other gateways, where promise 5 finds it in this time.
 constexpr Duration kReopenSearchTimeout = 2s;
+// Input and audio also take the standby for this long after its RouteProbe, by when a reroute has arrived.
+constexpr Duration kDetourDuration = 100ms;
 
 class ClientStateMachine final : public SessionBase<ClientSession, ClientSideConnection>,
                                  private FrameSequencer::Observer {
@@ -152,7 +154,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   void handle_authentic_sender(const ClientSideConnection& connection, std::uint64_t sender_id,
                                Timestamp now) override {
     if (&connection != primary_) {
-      if (connection.get_epoch() == 0) early_sender_ids_[connection.get_parameters().id] = sender_id;
+      if (!connection.is_activated()) early_sender_ids_[connection.get_parameters().id] = sender_id;
       return;
     }
     if (std::exchange(is_sender_confirmed_, true)) return;
@@ -241,8 +243,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       if (&connection == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
       if (&connection == primary_) link_.record_echo(echo, counts, arrival_time);
     }
-    if (echo.epoch != 0 && connection.get_epoch() == 0 && connection.is_established() &&
-        !refuse_replaced_desktop(connection)) {
+    if (echo.epoch > connection.get_epoch() && connection.is_established() && !refuse_replaced_desktop(connection)) {
       handle_activation(connection, echo, now);
     }
   }
@@ -267,27 +268,57 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       connection.start_close(echo.epoch == epoch_ ? CloseReason::peer_detached : CloseReason::session_moved, now);
       return;
     }
-    if (primary_ != nullptr) {
-      // The final record follows only after the close timeout, which the session may not outlast.
-      handovers_.add_record(update_record(*primary_, now));
-      primary_->start_close(CloseReason::session_moved, now);
-    }
-    primary_ = &connection;
+    // The final record follows only after the close timeout, which the session may not outlast.
+    if (primary_ != nullptr) handovers_.add_record(update_record(*primary_, now));
+    const bool is_continued =
+        echo.continuation && is_sender_confirmed_ && connection.get_desktop_id() == get_cipher().get_selected_id();
+    if (is_continued) sequencer_.continue_epoch(*echo.continuation, now);
+    if (previous_primary_ != &connection) release_previous_primary();
+    previous_primary_ = std::exchange(primary_, &connection);
+    if (previous_primary_ == primary_) previous_primary_ = nullptr;
     epoch_ = echo.epoch;
+    first_frame_index_ = echo.first_frame_index;
     noticed_end_index_ = 0;
     link_ = {};
-    sequencer_.start_epoch(echo.first_frame_index);
-    interruption_end_index_ = echo.first_frame_index;
+    if (is_continued) {
+      if (previous_primary_ != nullptr) send_heartbeat(*previous_primary_, now);
+      if (get_next_frame_index() >= first_frame_index_) release_previous_primary();
+    } else {
+      if (previous_primary_ != nullptr) previous_primary_->start_close(CloseReason::session_moved, now);
+      previous_primary_ = nullptr;
+      sequencer_.start_epoch(echo.first_frame_index);
+    }
+    interruption_end_index_ = is_continued ? echo.continuation->resent_end_index : echo.first_frame_index;
     poll_interruption_report();
     send_heartbeat(connection, now);
     input_.restart_transmission(connection.get_clock().get_min_round_trip());
     restart_channels(connection.get_clock().get_min_round_trip(), now);
-    is_sender_confirmed_ = false;
+    is_sender_confirmed_ = is_continued;
     unopened_frames_.clear();
     if (const auto sender = early_sender_ids_.extract(connection.get_parameters().id)) {
       handle_authentic_sender(connection, sender.mapped(), now);
     }
     if (!refuse_mismatched_desktop(now)) report_state(SessionState::active, "", now);
+  }
+
+  void release_previous_primary() {
+    if (previous_primary_ != nullptr) std::exchange(previous_primary_, nullptr)->mark_standby();
+  }
+
+  /// Returns the connection on which frame `index` is expected, or null.
+  [[nodiscard]] ClientSideConnection* find_carrier(FrameIndex index) const {
+    return previous_primary_ != nullptr && index < first_frame_index_ ? previous_primary_ : primary_;
+  }
+
+  void answer_route_probe(ClientSideConnection& connection, Timestamp now) {
+    if (&connection == primary_ || !is_sender_confirmed_ || !get_next_frame_index()) return;
+    const bool is_silent = primary_ == nullptr || !primary_->has_received_since(now - kRouteSilence);
+    connection.queue_peer_message(PeerChannel::control, RouteAnswer{get_next_frame_index().value(), is_silent});
+    send_status(connection, now);
+    if (!is_silent || primary_ == nullptr) return;
+    detour_handle_ = connection.get_parameters().id;
+    if (std::exchange(detour_end_time_, now + kDetourDuration) < now)
+      input_.restart_transmission(connection.get_clock().get_min_round_trip());
   }
 
   /// Returns whether the primary's desktop has another broker secret, and if so reports that.
@@ -334,6 +365,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
                    [&](const LossList& list) {
                      for (const LossNotice& notice : list.notices) sequencer_.add_notice(notice, now);
                    },
+                   [&](const RouteProbe& /*probe*/) { answer_route_probe(connection, now); },
                    [&](const PathEstimate& path) { path_ = path; },
                    [&](const OpenMonitors& open) {
                      sequencer_.add_monitors(std::bit_width(open.monitors));
@@ -420,14 +452,22 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     observer_.handle_cursor(*payload, now);
   }
 
-  void handle_notice(const ClientSideConnection& connection, const LossNotice& notice, Timestamp now) {
-    if (&connection == primary_ || is_closing()) sequencer_.add_notice(notice, now);
+  void handle_notice(const ClientSideConnection& connection, LossNotice notice, Timestamp now) {
+    if (&connection == previous_primary_) {
+      if (notice.first_index >= first_frame_index_) return;
+      notice.frame_count =
+          static_cast<std::uint32_t>(std::min(notice.get_end_index(), first_frame_index_) - notice.first_index);
+    } else if (&connection != primary_ &&
+               !(is_closing() && (connection.is_activated() || connection.get_epoch() == 0))) {
+      return;
+    }
+    sequencer_.add_notice(notice, now);
   }
 
   void handle_frame_body(const ClientSideConnection& connection, PooledBuffer body, Timestamp now) {
     Decoder decoder(body.get_bytes());
     std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
-    if (&connection != primary_ || !descriptor) return;
+    if (!descriptor || primary_ == nullptr || &connection != find_carrier(descriptor->index)) return;
     const MutableByteView sealed = body.get_bytes().last(decoder.get_remaining_bytes().size());
     // The key share travels on the stream, which a frame can overtake. KeyConfirmation follows it there.
     if (!is_sender_confirmed_ && !get_cipher().has_sender_keys(sealed) &&
@@ -441,14 +481,21 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       sequencer_.add_notice({descriptor->index, 1, LossReason::authentication_failed, descriptor->monitor_id}, now);
       return;
     }
-    sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes}, now);
+    const auto age =
+        &connection != primary_ ? std::optional(measure_age(connection, descriptor->capture_time, now)) : std::nullopt;
+    sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes, connection.get_gateway_id(), age, now}, now);
   }
 
   /// The sequencer holds frames only while there is a primary.
   [[nodiscard]] FrameAge measure_frame_age(Timestamp capture_time, Timestamp now) const override {
-    const ClockOffset& clock = primary_->get_clock();
+    return measure_age(*primary_, capture_time, now);
+  }
+
+  [[nodiscard]] static FrameAge measure_age(const ClientSideConnection& connection, Timestamp capture_time,
+                                            Timestamp now) {
+    const ClockOffset& clock = connection.get_clock();
     // Negative if every echo has waited longer than this frame.
-    const Duration queue_delay = primary_->get_unqueued_send_time(now, now) - capture_time;
+    const Duration queue_delay = connection.get_unqueued_send_time(now, now) - capture_time;
     return {.total = std::max(queue_delay + (clock.get_min_round_trip() / 2), Duration{}),
             .max_queue_delay = queue_delay + clock.estimate_hidden_delay()};
   }
@@ -458,9 +505,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (primary_ != nullptr) {
       primary_->release_frames_before(outcome.index + 1);
       round_trip = primary_->get_clock().get_min_round_trip();
-      last_gateway_id_ = primary_->get_gateway_id();
+      last_gateway_id_ = find_carrier(outcome.index)->get_gateway_id();
     }
-    outcome.gateway_id = last_gateway_id_;
+    if (outcome.payload.empty()) outcome.gateway_id = last_gateway_id_;
+    if (outcome.index + 1 >= first_frame_index_) release_previous_primary();
     picture_.record_outcome(outcome, round_trip / 2, now);
     interruptions_.record_outcome(outcome);
     poll_interruption_report();
@@ -476,11 +524,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     // A primary that has lost its desktop never had the session's last frames.
     const bool is_interrupted = primary_ == nullptr || (end_ && !primary_->is_desktop_attached());
     return is_interrupted ? end_.value_or(SessionEnd{}).interruption_reason
-                          : primary_->explain_missing_frame(index, now);
+                          : find_carrier(index)->explain_missing_frame(index, now);
   }
 
   [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex index) const override {
-    return primary_ != nullptr ? primary_->get_reordering_deadline(index) : Timestamp::min();
+    return primary_ != nullptr ? find_carrier(index)->get_reordering_deadline(index) : Timestamp::min();
   }
 
   [[nodiscard]] bool has_working_primary() const { return primary_ != nullptr && primary_->reaches_peer(); }
@@ -525,6 +573,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       primary_->send_reliable_message(message);
       return;
     }
+    ClientSideConnection* const detour = now < detour_end_time_ ? find_connection(detour_handle_) : nullptr;
+    if (detour != nullptr && detour != primary_ && detour->is_established() && channel != PeerChannel::bulk) {
+      detour->queue_peer_message(channel, message);
+      send_status(*detour, now);
+    }
     primary_->queue_peer_message(channel, message);
     send_status(*primary_, now);
     if (primary_->is_record_due(now)) send_heartbeat(*primary_, now);
@@ -556,6 +609,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   void retire_connection(ClientSideConnection& connection, Timestamp now) override {
     early_sender_ids_.erase(connection.get_parameters().id);
+    if (&connection == previous_primary_) previous_primary_ = nullptr;
     if (connection.get_connection_id() == 0 && &connection != primary_) return;
     if (is_closing() && (&connection == primary_ || primary_ == nullptr)) settle_frames(now);
     if (&connection == primary_)
@@ -567,6 +621,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     last_record_ = connection.update_counters();
     has_final_notices_ = connection.get_received_close_reason() == CloseReason::replaced;
     primary_ = nullptr;
+    release_previous_primary();
     sequencer_.end_epoch();
     report_state(is_fleet_full_ ? SessionState::refused : SessionState::connecting,
                  is_fleet_full_ ? kFleetFullCause : connection.explain_end(), now);
@@ -689,7 +744,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   StreamReplacer replacer_;
   LinkStateStore link_store_;
   PathEstimate path_;
+  ConnectionHandle detour_handle_ = 0;  // Of the standby that the last RouteProbe came through.
+  Timestamp detour_end_time_ = Timestamp::min();
   GatewayId last_gateway_id_ = 0;
+  FrameIndex first_frame_index_ = 0;                  // Of the epoch.
+  ClientSideConnection* previous_primary_ = nullptr;  // While it may still deliver a frame before that index.
   std::optional<std::uint64_t> cursor_index_;
   bool is_sender_confirmed_ = false;  // An authentic payload has arrived in this epoch.
   std::map<ConnectionHandle, std::uint64_t>

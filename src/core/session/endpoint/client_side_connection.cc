@@ -85,6 +85,7 @@ void ClientSideConnection::handle_stream_failure(Timestamp now) {
 
 void ClientSideConnection::set_epoch(Epoch epoch) {
   record_.identity.epoch = epoch;
+  is_activated_ = true;
   request_time_ = Timestamp::min();
   for (PooledBuffer& body : std::exchange(early_frame_bodies_, {})) delivery_.frame_bodies.push_back(std::move(body));
 }
@@ -140,7 +141,7 @@ bool ClientSideConnection::needs_new_stream(Timestamp now) const {
   const Duration early_dial_delay =
       std::max(kTunnelSilenceTimeout - kHandshakeMargin - handshake_duration, kMaxLoneStall);
   const bool is_stalled = get_echoes().is_silent() || get_echoes().get_unanswered_time() >= early_dial_delay;
-  return get_epoch() != 0 && is_stalled && udp_use_time_ <= now - kTunnelStartTimeout - handshake_duration;
+  return is_activated_ && is_stalled && udp_use_time_ <= now - kTunnelStartTimeout - handshake_duration;
 }
 
 bool ClientSideConnection::may_recover(Timestamp now) const {
@@ -272,7 +273,7 @@ void ClientSideConnection::send_reliable_message(const ClientToDesktop& message)
 }
 
 void ClientSideConnection::handle_frame_body(PooledBuffer body, Timestamp /*now*/) {
-  if (get_epoch() != 0) {
+  if (is_activated_) {
     delivery_.frame_bodies.push_back(std::move(body));
   } else if (early_frame_bodies_.size() < kMaxEarlyFrameCount) {
     early_frame_bodies_.push_back(std::move(body));

@@ -48,6 +48,10 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   [[nodiscard]] Epoch get_epoch() const { return record_.identity.epoch; }
   /// Adds the frames that overtook the activation's echo to the current Delivery.
   void set_epoch(Epoch epoch);
+  /// Returns whether the connection has had an activation, and has not become a standby again.
+  [[nodiscard]] bool is_activated() const { return is_activated_; }
+  void mark_standby() { is_activated_ = false; }
+  [[nodiscard]] bool has_received_since(Timestamp time) const { return datagram_time_ > time; }
   /// Call for each echo, also a repeated one.
   void record_gateway_health(const ClientEcho& echo);
   [[nodiscard]] bool is_degraded() const { return is_degraded_; }
@@ -148,6 +152,7 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   std::optional<ComparisonPlan> requested_plan_;
   std::optional<ProbeSchedule> probe_schedule_;
   bool is_degraded_ = false;
+  bool is_activated_ = false;
   ByteVector outgoing_messages_;
   Encoder peer_encoder_;
   ClientRecord record_;

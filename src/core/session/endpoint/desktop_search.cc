@@ -93,7 +93,7 @@ void DesktopSearch::compare_gateways(Timestamp now) {
 
 bool DesktopSearch::needs_early_search() const {
   const auto is_late_primary = [](const ClientSideConnection& connection) {
-    return connection.is_established() && connection.get_epoch() != 0 &&
+    return connection.is_established() && connection.is_activated() &&
            connection.get_echoes().get_unanswered_time() >= kEarlySearchTimeout;
   };
   return connections_.get_round_trip() > kLongRoundTrip && connections_.find_connection(is_late_primary) != nullptr;

@@ -50,7 +50,6 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
     set_ingest_time(now);
     monitors_.record_frame(frame.monitor_id, !frame.payload.empty(), now);
-    if (frame.is_keyframe && !is_closing()) epochs_.handle_keyframe(now);
     if (frame.is_keyframe) announce_grant_answer(frame.capture_time);
     const FrameIndex index = frames_.submit_frame(frame, now);
     if (cursor_send_time_ != kNever && !frame.payload.empty() && !frames_.has_waiting_frames()) send_newest_cursor(now);
@@ -110,15 +109,20 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   void handle_stream_message(ConnectionHandle handle, ByteView record, Timestamp now) override {
     set_ingest_time(now);
-    if (IngestChannel* channel = find_ingest(handle)) deliver_messages(handle, channel->handle_record(record), now);
+    IngestChannel* channel = find_ingest(handle);
+    if (channel == nullptr) return;
+    find_connection(handle)->record_arrival(now);
+    deliver_messages(handle, channel->handle_record(record), now);
   }
 
   void handle_datagram(ConnectionHandle handle, const DatagramArrival& arrival, Timestamp now) override {
     set_ingest_time(now);
     IngestChannel* channel = find_ingest(handle);
     if (channel == nullptr) return;
-    if (const auto message = channel->handle_datagram(arrival.bytes, Timestamp::min()))
-      deliver_messages(handle, *message, now);
+    const auto message = channel->handle_datagram(arrival.bytes, Timestamp::min());
+    if (!message) return;
+    find_connection(handle)->record_arrival(now);
+    deliver_messages(handle, *message, now);
   }
 
  private:
@@ -148,11 +152,13 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   void handle_role_message(DesktopSideConnection& connection, const GatewayToDesktop& message, Timestamp now) override {
     std::visit(Overloaded{[&](const PeerMessage& peer_message) { handle_peer_message(connection, peer_message, now); },
                           [&](const LossNotice& notice) {
-                            frames_.handle_gateway_notice(notice, connection.has_active_client(), now);
+                            if (const LossNotice part = connection.limit_notice(notice); part.frame_count > 0)
+                              frames_.handle_gateway_notice(part, connection.has_active_client(), now);
                           },
                           [&](const FrameRequest& request) {
-                            if (&connection == primary_)
-                              frames_.get_held_frames().handle_request(connection, request, now);
+                            const bool is_current =
+                                &connection == primary_ || connection.is_finishing_frame(request.index);
+                            if (is_current) frames_.get_sent_frames().handle_request(connection, request, now);
                           },
                           [&](const ObserverInvitation& invitation) { handle_invitation(connection, invitation, now); },
                           [&](const KeyframeGrant& grant) { handle_keyframe_grant(connection, grant, now); },
@@ -223,6 +229,17 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     // A running session may not probe faster than its link, so without an estimate it resumes at the rate of promise 5.
     const bool is_running = epoch_ > 1 || activation.cause == MoveCause::desktop_restarted;
     if (is_running && activation.path.capacity == WireRate{}) activation.path.capacity = kSlowestResumeRate;
+    if (activation.continuation) {
+      frames_.continue_epoch(connection, activation, epochs_.get_interruption_reason(), now);
+      announce_monitors();
+      restart_channels({}, now);
+      send_newest_cursor(now);
+      frames_.resend_frames(rate_target_, now);
+      const ContinuationKind kind = activation.continuation->kind;
+      if (kind == ContinuationKind::failover || kind == ContinuationKind::reroute)
+        observer_.handle_client_arrival(activation.cause, now);
+      return;
+    }
     // An observer that has a position when its flow starts got it from an earlier desktop.
     const bool continues_observer = get_token().claims.observer && activation.cause == MoveCause::session_start &&
                                     connection.get_attachment().value().client.next_frame_index;
@@ -235,6 +252,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     deferred_grants_.clear();
     announce_monitors();
     start_sealed_traffic(now);
+  }
+
+  [[nodiscard]] bool can_continue_epoch() const override {
+    return can_seal() && frames_.can_continue_epoch() && deferred_grants_.empty();
   }
 
   void announce_monitors() {
@@ -268,14 +289,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     frames_.end_epoch(epochs_.get_interruption_reason());
   }
 
-  bool request_move_keyframe(PayloadBytes max_budget, Timestamp now) override {
-    grant_keyframe(max_budget, now);
-    return true;
-  }
-
   /// Gives the encoder a grant that no gateway has sent.
-  void grant_keyframe(PayloadBytes max_budget, Timestamp now) {
-    const PayloadBytes budget = std::min(max_budget, rate_target_ * kMoveKeyframeDuration);
+  void grant_keyframe(Timestamp now) {
+    const PayloadBytes budget = std::min(kMaxFrameSize, rate_target_ * kOwnKeyframeDuration);
     handle_keyframe_grant(*primary_, {.byte_budget = std::max(budget, kMinKeyframeBudget)}, now);
   }
 
@@ -295,7 +311,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     if (path_.update_estimate(client.path, now)) {
       primary_->send_peer_message(PeerChannel::reliable, client.path);
     }
-    frames_.handle_client_status(client);
+    frames_.handle_client_status(client, now);
+    if (update.progress) frames_.set_progress(*update.progress);
     client_round_trip_ = client.round_trip.to_duration();
     if (primary_->reaches_peer()) input_.record_contact(update_time - client.silence, now);
     if (end_time_) {
@@ -312,7 +329,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
         std::exchange(rate_target_, control.rate_target) != control.rate_target) {
       observer_.handle_rate_target(control.rate_target, now);
     }
-    frames_.get_held_frames().set_credit(control.frame_credit);
+    frames_.get_sent_frames().set_credit(control.frame_credit);
     frames_.set_batch_delay(control.batch_delays.frame.to_duration());
     cursor_batch_delay_ = control.batch_delays.cursor.to_duration();
     stall_grants_.record_update(control.stall_budget, now);
@@ -320,7 +337,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   [[nodiscard]] InputStreamId get_input_stream_id() const override { return input_.get_stream_id(); }
 
-  void handle_peer_message(const DesktopSideConnection& connection, const PeerMessage& peer_message, Timestamp now) {
+  void handle_peer_message(DesktopSideConnection& connection, const PeerMessage& peer_message, Timestamp now) {
     const auto message = Decoder(peer_message.payload).decode_value<ClientToDesktop>();
     if (!message || !connection.is_established()) return;
     std::visit(
@@ -335,6 +352,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
               epochs_.handle_failure_report(report, now);
             },
             [](UnknownMessage /*message*/) {}, [&](const ClientEnd& end) { handle_client_end(end); },
+            [&](const RouteAnswer& answer) {
+              if (!epochs_.handle_route_answer(connection, answer, now)) return;
+              frames_.handle_missing_frame(answer.next_frame_index);
+            },
             [&](const InterruptedFrames& frames) {
               for (const LossNotice& notice : frames.notices) losses_.record_loss(notice);
             },
@@ -344,7 +365,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
             [&](const ClientReplaced& replaced) { epochs_.handle_client_replacement(replaced.instance_id, now); },
             [&](const KeyframeRequestEnd& end) {
               if (&connection == primary_ && grant_index_ < end.request_index && !monitors_.has_had_several())
-                grant_keyframe(kMaxFrameSize, now);
+                grant_keyframe(now);
             }},
         *message);
   }
@@ -444,6 +465,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     }
     set_ingest_time(now);
     primary_->send_peer_message(channel, message);
+    if (channel == PeerChannel::audio) primary_->expect_update(now);
   }
 
   void retire_connection(DesktopSideConnection& connection, Timestamp now) override {
@@ -465,6 +487,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     set_ingest_time(now);
     const std::uint64_t index = cursor_count_ - 1;
     primary_->send_message(CursorUpdate{index, get_cipher().seal_payload({PayloadKind::cursor, index}, cursor_)});
+    primary_->expect_update(now);
     frames_.end_batch(now);
   }
 
@@ -534,7 +557,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
     Timestamp timeout = std::min({frames_.get_next_timeout(), losses_.get_next_timeout(), input_.get_next_timeout(),
-                                  cursor_send_time_, stall_grants_.get_next_timeout(), get_channel_timeout()});
+                                  cursor_send_time_, stall_grants_.get_next_timeout(), get_channel_timeout(),
+                                  is_closing() ? kNever : epochs_.get_next_timeout()});
     for (const DesktopSideConnection& connection : connections_) {
       if (const IngestChannel* channel = connection.get_ingest())
         timeout = std::min(timeout, channel->get_next_timeout());

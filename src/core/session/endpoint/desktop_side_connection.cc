@@ -66,6 +66,8 @@ void DesktopSideConnection::write_datagram(ByteView datagram) {
 std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionUpdate& update, Timestamp now) {
   acknowledgment_time_ = std::max(
       now, last_heartbeat_time_ + kMinAcknowledgmentInterval + update.flow_control.batch_delays.frame.to_duration());
+  update_time_ = now;
+  update_due_time_ = kNever;
   health_ = update.health;
   get_echoes().set_assigned_interval(health_.heartbeat_interval.to_duration());
   if (!is_tested()) {
@@ -164,7 +166,31 @@ void DesktopSideConnection::send_message(const DesktopToGateway& message) {
     return;
   }
   if (notice != nullptr || std::holds_alternative<FrameOffer>(message)) flush_static_ticks();
+  if (const auto* activation = std::get_if<Activate>(&message)) {
+    epoch_ = activation->epoch;
+    suspension_index_.reset();
+  }
   send_record(message);
+}
+
+void DesktopSideConnection::suspend_flow(const SuspendFlow& request, FrameIndex sent_end_index) {
+  static_ticks_.reset();  // The next primary gets them.
+  suspension_index_ = request.end_index;
+  sent_end_index_ = sent_end_index;
+  send_message(request);
+}
+
+LossNotice DesktopSideConnection::limit_notice(LossNotice notice) const {
+  if (!suspension_index_) return notice;
+  const FrameIndex max_count = *suspension_index_ - std::min(*suspension_index_, notice.first_index);
+  notice.frame_count = static_cast<std::uint32_t>(std::min<FrameIndex>(notice.frame_count, max_count));
+  return notice;
+}
+
+void DesktopSideConnection::expect_update(Timestamp now) {
+  if (update_due_time_ != kNever) return;
+  // The gateway counts the interval from its last update, but the record changes only when the message leaves.
+  update_due_time_ = std::max(update_time_, now - kUpdateSlack) + get_clock().get_min_round_trip() + frame_echo_delay_;
 }
 
 void DesktopSideConnection::flush_static_ticks() {
@@ -234,6 +260,10 @@ void DesktopSideConnection::send_frame(FrameDescriptor descriptor, ByteView payl
   flush_static_ticks();
   frame_echo_delay_ = is_steady(now) ? kSteadyCheckpointInterval : kCheckpointInterval;
   last_frame_time_ = now;
+  expect_update(now);
+  // A light session's frame leaves at once, and takes an update with it that is due soon.
+  if (frame_echo_delay_ == kSteadyCheckpointInterval && update_due_time_ <= now + kUpdateSlack)
+    update_due_time_ = std::min(update_due_time_, now + get_clock().get_min_round_trip());
   descriptor.capture_time = convert_capture_time(descriptor.capture_time, now);
   send_record(FramePrefix{FrameHeader{create_heartbeat(frame_echo_delay_, now)}, descriptor}, payload);
 }

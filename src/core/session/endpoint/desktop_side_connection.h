@@ -10,6 +10,9 @@
 
 namespace vuora {
 
+/// A suspended primary has sent its last frames within this time, and has reported their losses.
+inline constexpr Duration kHandoverTimeout = kFrameDeadline + 50ms;
+
 /// A desktop's stream to one gateway, and what that gateway last reported.
 class DesktopSideConnection final : public GatewayConnection, private IngestChannel::Output {
  public:
@@ -56,6 +59,11 @@ class DesktopSideConnection final : public GatewayConnection, private IngestChan
   /// Returns whether the gateway last reported itself as the primary of a client connection.
   [[nodiscard]] bool has_active_client() const {
     return attachment_ && attachment_->client.checkpoint.identity.epoch != 0;
+  }
+  /// Returns whether the client has reported here that it has entered this connection's last epoch.
+  [[nodiscard]] bool is_epoch_confirmed() const {
+    return has_active_client() && attachment_->client.checkpoint.identity.epoch == epoch_ &&
+           attachment_->client.highest_epoch >= epoch_;
   }
   /// Returns whether the minimum round trip is the route's, and not the result of one stall.
   [[nodiscard]] bool is_route_measured() const;
@@ -115,6 +123,30 @@ class DesktopSideConnection final : public GatewayConnection, private IngestChan
   [[nodiscard]] Timestamp convert_capture_time(Timestamp time, Timestamp now) const;
   /// `descriptor.capture_time` is on the desktop's clock. The frame also carries a heartbeat.
   void send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now);
+  /// Sends `request` to a primary that has been given the frames before `sent_end_index`.
+  void suspend_flow(const SuspendFlow& request, FrameIndex sent_end_index);
+  /// Returns that index of the last suspension, or 0.
+  [[nodiscard]] FrameIndex get_sent_end_index() const { return sent_end_index_; }
+  /// Returns the part of the gateway's `notice` for frames that no other gateway has taken over. It may be empty.
+  [[nodiscard]] LossNotice limit_notice(LossNotice notice) const;
+  /// Returns whether the gateway is suspended, and still has to send frame `index`.
+  [[nodiscard]] bool is_finishing_frame(FrameIndex index) const {
+    return is_established() && suspension_index_ > index;
+  }
+  /// Tells the gateway of the static ticks so far, which otherwise wait for the next frame.
+  void flush_static_ticks();
+  /// Call for a frame, a cursor update or an audio packet. It changes the gateway's ledger record, which causes an
+  /// update.
+  void expect_update(Timestamp now);
+  /// Returns when the gateway's next SessionUpdate is due, or kNever.
+  [[nodiscard]] Timestamp get_update_due_time() const {
+    return std::min(update_due_time_, get_echoes().get_due_time());
+  }
+  /// Call for each authentic datagram or record, even if an earlier message is missing.
+  void record_arrival(Timestamp now) { arrival_time_ = now; }
+  [[nodiscard]] Timestamp get_arrival_time() const { return arrival_time_; }
+  /// Returns when the last SessionUpdate arrived.
+  [[nodiscard]] Timestamp get_update_time() const { return update_time_; }
   /// Closes the attached client's connection as `replaced` if it belongs to `instance_id`.
   void detach_client(std::uint64_t instance_id);
   /// Sends `state` to the attached client, once for each version and connection.
@@ -136,7 +168,6 @@ class DesktopSideConnection final : public GatewayConnection, private IngestChan
   [[nodiscard]] Timestamp get_probe_time() const;
   /// Returns whether a frame sent now may ask for an echo only within kSteadyCheckpointInterval.
   [[nodiscard]] bool is_steady(Timestamp now) const;
-  void flush_static_ticks();
 
   std::unique_ptr<IngestChannel> ingest_;
   Duration next_echo_delay_ = kCheckpointInterval;   // Within which the gateway answers the next message.
@@ -157,6 +188,12 @@ class DesktopSideConnection final : public GatewayConnection, private IngestChan
   std::optional<Timestamp> heartbeat_gap_end_time_;  // Until a later heartbeat is echoed.
   Timestamp last_probe_time_ = Timestamp::min();
   Timestamp acknowledgment_time_ = kNever;
+  Timestamp update_time_ = Timestamp::min();
+  Timestamp arrival_time_ = Timestamp::min();
+  Timestamp update_due_time_ = kNever;
+  Epoch epoch_ = 0;                             // Of the last Activate.
+  std::optional<FrameIndex> suspension_index_;  // SuspendFlow::end_index, until the next Activate.
+  FrameIndex sent_end_index_ = 0;
   bool has_standby_ = false;
   Encoder peer_encoder_;
 };

@@ -48,12 +48,16 @@ class EchoMonitor {
   [[nodiscard]] Duration get_assigned_interval() const { return assigned_interval_; }
 
   [[nodiscard]] bool has_echoed() const { return echoed_time_.has_value(); }
+  /// Returns when the newest heartbeat that has an echo was sent.
+  [[nodiscard]] std::optional<Timestamp> get_echoed_time() const { return echoed_time_; }
   /// Returns the minimum of the last few samples, which follows a change of route and ignores a stall.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   /// Returns for how long an echo has been due.
   [[nodiscard]] Duration get_unanswered_time() const { return std::max(unanswered_time_ - tolerance_, Duration{}); }
   /// The same, without the tolerance.
   [[nodiscard]] Duration get_silence() const { return unanswered_time_; }
+  /// Returns when the oldest unanswered heartbeat's echo was or will be due, without the tolerance, or kNever.
+  [[nodiscard]] Timestamp get_due_time() const { return due_time_; }
   /// Returns when is_overdue will become true unless an echo arrives; kNever if it is true or no echo is expected.
   [[nodiscard]] Timestamp get_overdue_time() const;
   [[nodiscard]] bool is_overdue() const;

@@ -5,8 +5,8 @@
 namespace vuora {
 namespace {
 
-// How long a planned move waits for its keyframe. It is well within kReservationLifetime.
-constexpr Duration kMoveKeyframeTimeout = 300ms;
+// How long a planned move waits for the primary's FlowProgress. It is well within kReservationLifetime.
+constexpr Duration kMaxProgressDelay = 300ms;
 // When the standby may be no better, a session waits for three retransmission timeouts, or for a new stream.
 constexpr Duration kImpairedFleetSilenceTimeout = 1450ms;
 // Two lone stalls, and the delay after which a standby's probes notice a stall that all streams share.
@@ -37,7 +37,8 @@ EpochController::EpochController(ConnectionSet<DesktopSideConnection>& connectio
       instance_id_(instance_id),
       creation_time_(now),
       placement_(connections, instance_id),
-      move_cause_(start_cause) {}
+      move_cause_(start_cause),
+      trigger_(connections) {}
 
 void EpochController::handle_gateway_message(DesktopSideConnection& connection, const GatewayToDesktop& message,
                                              Timestamp now) {
@@ -46,7 +47,10 @@ void EpochController::handle_gateway_message(DesktopSideConnection& connection, 
           [&](const SessionUpdate& update) { handle_update(connection, update, now); },
           [&](const FinalCheckpoint& checkpoint) { handle_final_checkpoint(connection, checkpoint.record, now); },
           [&](const MoveRequest& request) { handle_move_request(connection, request, now); },
-          [&](const ReservationAnswer& answer) { connection.get_reservation().handle_answer(answer, now); },
+          [&](const ReservationAnswer& answer) {
+            connection.get_reservation().handle_answer(answer, now);
+            trigger_.handle_reservation_answer(connection, answer, now);
+          },
           [&](const Referral& referral) { placement_.handle_referral(referral, now); }, [](const auto& /*other*/) {}},
       message);
 }
@@ -123,8 +127,15 @@ void EpochController::handle_update(DesktopSideConnection& connection, const Ses
     end_epoch(move_cause_, now);  // The gateway refused the activation.
     return;
   }
-  if (!state_.is_fleet_full) observer_.handle_state(SessionState::active, get_enum_name(move_cause_), now);
+  if (!state_.is_fleet_full) observer_.handle_state(SessionState::active, get_state_cause(), now);
+  trigger_.handle_primary_update(update, now);
+  if (suspended_) suspended_->handle_primary_update(update);
   observer_.handle_primary_update(update, update_time, now);
+}
+
+std::string_view EpochController::get_state_cause() const {
+  return continuation_kind_ && !is_move(*continuation_kind_) ? get_enum_name(*continuation_kind_)
+                                                             : get_enum_name(move_cause_);
 }
 
 void EpochController::identify_client(DesktopSideConnection& connection, const ClientInstance& instance,
@@ -176,6 +187,8 @@ void EpochController::handle_move_request(const DesktopSideConnection& connectio
 
 void EpochController::retire_connection(DesktopSideConnection& connection, Timestamp now) {
   hand_over_checkpoint(connection);
+  if (&connection == previous_primary_) previous_primary_ = nullptr;
+  if (suspended_ && &connection == &suspended_->get_connection()) confirm_move(now);
   if (&connection != primary_) {
     if (primary_ != nullptr && connection.get_echoes().has_echoed()) placement_.delay_standby(*primary_, now);
     return;
@@ -184,6 +197,7 @@ void EpochController::retire_connection(DesktopSideConnection& connection, Times
   if (close_reason || connections_.has_replacement(connection) || connection.has_exceeded_idle_timeout(now)) {
     is_gateway_fault_excluded_ = true;
   }
+  if (!is_gateway_fault_excluded_ && continue_after_reset(now)) return;
   end_epoch(close_reason == CloseReason::gateway_stopping ? MoveCause::drain : MoveCause::connection_closed, now);
   if (connections_.has_replacement(connection)) placement_.rejoin_gateway(connection.get_gateway_id(), now);
 }
@@ -200,6 +214,7 @@ void EpochController::hand_over_checkpoint(DesktopSideConnection& connection) {
 }
 
 void EpochController::update_connections(Timestamp now) {
+  if (now >= previous_close_time_) close_previous_primary(now);
   if (primary_ != nullptr && primary_->is_closing()) end_epoch(MoveCause::connection_closed, now);
   if (now < disconnect_deadline_) return;
   if (disconnect_deadline_) end_epoch(MoveCause::client_disconnected, now);
@@ -208,6 +223,7 @@ void EpochController::update_connections(Timestamp now) {
         primary_->get_echoes().is_silent_without_tolerance() && (is_gateway_fault_excluded_ || is_isolated());
   }
   track_outage(now);
+  poll_reroute(now);
   const auto is_failed_standby = [this](const DesktopSideConnection& connection) {
     return &connection != primary_ && connection.is_established() && connection.get_echoes().is_silent();
   };
@@ -224,10 +240,9 @@ void EpochController::update_connections(Timestamp now) {
     connections_.repeat_slow_dials(now);
   if (needs_new_stream(now)) connections_.redial_gateway(*primary_, now);
   if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
-  if (!cause || decision.destination == nullptr) {
-    keyframe_deadline_.reset();
-  } else if (primary_ == nullptr || !is_planned_move(*cause) || prepare_move(*decision.destination, *cause, now)) {
-    move_session(*decision.destination, *cause, false, now);
+  if (cause && decision.destination != nullptr &&
+      (primary_ == nullptr || !is_planned_move(*cause) || prepare_move(*decision.destination, *cause, now))) {
+    move_session(*decision.destination, *cause, now);
   }
   // A failed primary stays the primary until the session has a destination.
   const bool needs_slot = primary_ == nullptr || primary_->get_echoes().has_failed() ||
@@ -340,7 +355,8 @@ std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
 
 bool EpochController::prepare_move(DesktopSideConnection& destination, MoveCause cause, Timestamp now) {
   Reservation& reservation = destination.get_reservation();
-  if (reservation.get_state() == Reservation::State::none) {
+  // A slot that was granted for a reroute has not passed the tests of a planned move.
+  if (reservation.get_state() == Reservation::State::none || !is_planned_move(reservation.get_cause())) {
     if (cause != MoveCause::drain && !is_better_than_primary(destination, now)) return false;
     // A gateway that answers again after a cut does not know of its own gray failure.
     if (cause == MoveCause::gateway_degraded &&
@@ -351,26 +367,16 @@ bool EpochController::prepare_move(DesktopSideConnection& destination, MoveCause
     reservation.record_request(cause, now);
     destination.send_probe(now);
     destination.send_message(ReservationRequest{request});
-    keyframe_deadline_.reset();
+    // The answer tells the destination where to take over.
+    if (cause != MoveCause::gateway_degraded) primary_->send_probe(now);
   }
-  if (reservation.get_state() != Reservation::State::granted) return false;
-  if (keyframe_deadline_) return now >= *keyframe_deadline_;
-  // The sessions of a degraded gateway leave together, so the destination must stagger their keyframes.
-  if (cause == MoveCause::gateway_degraded) return true;
-  keyframe_deadline_ = now + kMoveKeyframeTimeout;
-  return !observer_.request_move_keyframe(reservation.get_keyframe_budget(), now);
+  const Timestamp request_time = reservation.get_request_time();
+  return reservation.get_state() == Reservation::State::granted &&
+         (cause == MoveCause::gateway_degraded || primary_->get_update_time() > request_time ||
+          now >= request_time + kMaxProgressDelay);
 }
 
-void EpochController::handle_keyframe(Timestamp now) {
-  if (!keyframe_deadline_ || !pending_move_) return;
-  DesktopSideConnection* destination = connections_.find_connection([now](const DesktopSideConnection& connection) {
-    return connection.get_reservation().get_state() == Reservation::State::granted && connection.is_ready(now);
-  });
-  if (destination != nullptr) move_session(*destination, pending_move_->request.cause, true, now);
-}
-
-void EpochController::move_session(DesktopSideConnection& destination, MoveCause cause, bool is_keyframe_next,
-                                   Timestamp now) {
+void EpochController::move_session(DesktopSideConnection& destination, MoveCause cause, Timestamp now) {
   const auto& attachment = destination.get_attachment();
   if (!attachment || now < path_wait_deadline_ || client_.value().has_ended) return;
   if (primary_ != nullptr) {
@@ -389,20 +395,107 @@ void EpochController::move_session(DesktopSideConnection& destination, MoveCause
     if (cause == MoveCause::client_report || cause == MoveCause::gateway_degraded)
       suspicion_move_times_ = {now, suspicion_move_times_.front()};
     connections_.record_failure(*primary_);
+    if (is_planned_move(cause) && can_continue_epoch()) {
+      if (suspended_ && &destination != &suspended_->get_connection()) confirm_move(now);
+      close_previous_primary(now);
+      previous_primary_ = primary_;
+      previous_close_time_ = now + kHandoverTimeout;
+      start_epoch(destination, cause,
+                  cause == MoveCause::gateway_degraded ? ContinuationKind::failover : ContinuationKind::planned_move,
+                  now);
+      return;
+    }
     primary_->start_close(CloseReason::session_moved, now);
     end_epoch(cause, now);
   }
+  start_epoch(destination, cause, std::nullopt, now);
+}
+
+bool EpochController::can_continue_epoch() const {
+  return highest_client_epoch_ >= chain_epoch_ && !client_.value().has_ended && observer_.can_continue_epoch();
+}
+
+void EpochController::start_epoch(DesktopSideConnection& destination, MoveCause cause,
+                                  std::optional<ContinuationKind> kind, Timestamp now) {
+  if (&destination == previous_primary_) previous_primary_ = nullptr;
   primary_ = &destination;
+  move_cause_ = cause;
+  continuation_kind_ = kind;
+  pending_move_.reset();
+  disconnect_deadline_.reset();
+  trigger_.reset_suspicion();
+  if (kind != ContinuationKind::reroute) suspended_.reset();
   destination.get_reservation() = {};
   if (cause != MoveCause::session_start) placement_.delay_standby(destination, now);
   epoch_ = std::max(epoch_, highest_client_epoch_) + 1;
-  active_connection_id_ = attachment->get_connection_id();
+  active_connection_id_ = destination.get_attachment().value().get_connection_id();
   connections_.get_ranking().set_preferred_gateway(std::nullopt);
   destination.send_probe(now);  // Its acknowledgment opens the replication window for the activation's echo.
-  observer_.handle_epoch_start(
-      destination,
-      {.epoch = epoch_, .cause = cause, .connection_id = active_connection_id_, .is_keyframe_next = is_keyframe_next},
-      now);
+  Activate activation{.epoch = epoch_, .cause = cause, .connection_id = active_connection_id_};
+  if (kind) {
+    activation.continuation = {.kind = *kind};
+  } else {
+    chain_epoch_ = epoch_;
+  }
+  observer_.handle_epoch_start(destination, activation, now);
+}
+
+bool EpochController::continue_after_reset(Timestamp now) {
+  if (primary_->has_stream() || !can_continue_epoch()) return false;
+  DesktopSideConnection* const standby = placement_.find_standby(primary_, MoveCause::connection_closed, now);
+  if (standby == nullptr) return false;
+  start_epoch(*standby, MoveCause::connection_closed, ContinuationKind::failover, now);
+  return true;
+}
+
+void EpochController::poll_reroute(Timestamp now) {
+  if (primary_ == nullptr) return;
+  if (!suspended_) {
+    const bool may_reroute = previous_primary_ == nullptr && primary_->is_epoch_confirmed() && can_continue_epoch();
+    if (!may_reroute) trigger_.reset_suspicion();
+    const auto decision = may_reroute ? trigger_.poll_reroute(*primary_, now) : std::nullopt;
+    if (!decision) return;
+    suspended_.emplace(*primary_, decision->cause, static_cast<double>(instance_id_ % 1'000) / 1'000, now);
+    start_epoch(decision->standby, decision->cause, ContinuationKind::reroute, now);
+    return;
+  }
+  switch (suspended_->poll_step(*primary_, now)) {
+    case SuspendedPrimary::Step::wait:
+      break;
+    case SuspendedPrimary::Step::request_keyframe:
+      primary_->send_message(ConfirmReroute{});
+      break;
+    case SuspendedPrimary::Step::return_session:
+      if (can_continue_epoch())
+        start_epoch(suspended_->get_connection(), move_cause_, ContinuationKind::reroute_return, now);
+      break;
+    case SuspendedPrimary::Step::confirm_move:
+      confirm_move(now);
+      break;
+  }
+}
+
+void EpochController::confirm_move(Timestamp now) {
+  DesktopSideConnection& connection = suspended_->get_connection();
+  move_cause_ = suspended_->get_move_cause();
+  continuation_kind_ = ContinuationKind::failover;
+  suspended_.reset();
+  if (move_cause_ == MoveCause::client_report || move_cause_ == MoveCause::gateway_degraded)
+    suspicion_move_times_ = {now, suspicion_move_times_.front()};
+  primary_->send_message(ConfirmReroute{move_cause_});
+  if (!connection.is_closing()) connections_.record_failure(connection);
+  connection.start_close(CloseReason::session_moved, now);
+}
+
+void EpochController::close_previous_primary(Timestamp now) {
+  if (previous_primary_ != nullptr)
+    std::exchange(previous_primary_, nullptr)->start_close(CloseReason::session_moved, now);
+}
+
+Timestamp EpochController::get_next_timeout() const {
+  if (primary_ == nullptr || disconnect_deadline_) return kNever;
+  if (previous_primary_ != nullptr) return previous_close_time_;
+  return suspended_ ? suspended_->get_next_timeout() : trigger_.get_next_timeout(*primary_);
 }
 
 void EpochController::end_epoch(MoveCause cause, Timestamp now) {
@@ -415,7 +508,7 @@ void EpochController::end_epoch(MoveCause cause, Timestamp now) {
   move_cause_ = cause;
   pending_move_.reset();
   disconnect_deadline_.reset();
-  keyframe_deadline_.reset();
+  suspended_.reset();
   observer_.handle_epoch_end();
   observer_.handle_state(SessionState::connecting, get_enum_name(cause), now);
 }

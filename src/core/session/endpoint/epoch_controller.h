@@ -1,6 +1,8 @@
 #pragma once
 
 #include "core/session/endpoint/placement.h"
+#include "core/session/endpoint/reroute_trigger.h"
+#include "core/session/endpoint/suspended_primary.h"
 
 namespace vuora {
 
@@ -10,11 +12,12 @@ class EpochController {
   class Observer {
    public:
     virtual void handle_state(SessionState state, std::string_view cause, Timestamp now) = 0;
-    /// `connection` is the new primary, and has a client. The observer completes `activation` and sends it.
+    /// `connection` is the new primary, and has a client. The observer completes `activation` and sends it. If that has
+    /// a Continuation, handle_epoch_end was not called for the previous epoch.
     virtual void handle_epoch_start(DesktopSideConnection& connection, Activate activation, Timestamp now) = 0;
     virtual void handle_epoch_end() = 0;
-    /// Asks the encoder for the keyframe at which a planned move takes place. Returns false if it obeys no budget.
-    virtual bool request_move_keyframe(PayloadBytes /*max_budget*/, Timestamp /*now*/) { return false; }
+    /// Returns whether the next epoch could have a Continuation.
+    [[nodiscard]] virtual bool can_continue_epoch() const { return false; }
     /// A newer client instance has replaced the previous one.
     virtual void handle_client_change(Timestamp now) = 0;
     /// `update` has a client, and is from the current epoch. The gateway wrote it at `update_time`, on the local clock.
@@ -39,12 +42,17 @@ class EpochController {
   void handle_failure_report(const FailureReport& report, Timestamp now);
   void handle_client_end(std::uint64_t instance_id);
   void handle_client_replacement(std::uint64_t instance_id, Timestamp now);
-  /// Call before a keyframe is sent. It completes a planned move that was waiting for one.
-  void handle_keyframe(Timestamp now);
+  /// Returns whether `answer` names the first frame that the client lacks.
+  [[nodiscard]] bool handle_route_answer(const DesktopSideConnection& connection, const RouteAnswer& answer,
+                                         Timestamp now) {
+    return connection.has_client() && trigger_.handle_route_answer(connection, answer, now);
+  }
   void handle_keyframe_grant(Timestamp now) { placement_.handle_keyframe_grant(now); }
 
   /// Dials and marks the connections that the session needs, and moves the session if it must and can.
   void update_connections(Timestamp now);
+  /// Returns when update_connections must be called at the latest, or kNever.
+  [[nodiscard]] Timestamp get_next_timeout() const;
   /// Replaces update_connections in a closing session that still needs its client. It activates no gateway.
   void continue_client_search(Timestamp now);
   /// Call before a finished connection is removed.
@@ -92,9 +100,23 @@ class EpochController {
   [[nodiscard]] bool is_primary_reported(Timestamp now) const;
   /// Returns why the session needs another primary, if it does.
   [[nodiscard]] std::optional<MoveCause> find_move_cause(Timestamp now) const;
-  /// Takes the next step of a planned move, and returns whether it must now proceed without a keyframe.
+  /// Asks `destination` for the slot of a planned move, and returns whether it has granted that.
   [[nodiscard]] bool prepare_move(DesktopSideConnection& destination, MoveCause cause, Timestamp now);
-  void move_session(DesktopSideConnection& destination, MoveCause cause, bool is_keyframe_next, Timestamp now);
+  void move_session(DesktopSideConnection& destination, MoveCause cause, Timestamp now);
+  /// Returns whether the client has the references for an epoch that continues the current one.
+  [[nodiscard]] bool can_continue_epoch() const;
+  /// Activates `destination`. With a `kind`, that continues the current epoch.
+  void start_epoch(DesktopSideConnection& destination, MoveCause cause, std::optional<ContinuationKind> kind,
+                   Timestamp now);
+  /// Moves the session from a primary whose stream was reset, and returns whether a standby was ready for that.
+  bool continue_after_reset(Timestamp now);
+  /// Takes the next step of a reroute, from its start to its return.
+  void poll_reroute(Timestamp now);
+  /// Makes the current reroute a move.
+  void confirm_move(Timestamp now);
+  /// Closes the gateway that the last move has left.
+  void close_previous_primary(Timestamp now);
+  [[nodiscard]] std::string_view get_state_cause() const;
   void end_epoch(MoveCause cause, Timestamp now);
   void announce_state(bool is_fleet_full);
 
@@ -113,7 +135,12 @@ class EpochController {
   /// Set from the primary's loss of its client until its next message, which shows whether it is stopping.
   std::optional<Timestamp> disconnect_deadline_;
   std::optional<PendingMove> pending_move_;
-  std::optional<Timestamp> keyframe_deadline_;  // Set while a planned move waits for its keyframe.
+  RerouteTrigger trigger_;
+  std::optional<SuspendedPrimary> suspended_;          // During a reroute.
+  DesktopSideConnection* previous_primary_ = nullptr;  // Of a move, while it finishes its frames.
+  Timestamp previous_close_time_;
+  std::optional<ContinuationKind> continuation_kind_;  // Of the current epoch.
+  Epoch chain_epoch_ = 0;                              // The last one without a Continuation.
   ConnectionId active_connection_id_ = 0;
   bool is_tunnel_open_ = false;  // The latest FailureReport had an OpenTunnel for `active_connection_id_`.
   std::optional<ClientInstance> client_;

@@ -10,6 +10,8 @@ constexpr Duration kPollInterval = 2ms;
 constexpr std::size_t kMaxQueuedSize = 4 * kMaxFrameSize.count;
 // Over 8 s at 60 fps. FramePositionStore::kHistoryLength has room for them and for as many later frames.
 constexpr FrameIndex kPredecessorIndexCount = 512;
+// A resent frame of this age still leaves in time. If it expired, its dependents would be lost although it has arrived.
+constexpr Duration kMaxDuplicateAge = 150ms;
 
 bool has_expired(const FrameDescriptor& descriptor, Timestamp now) {
   return now - descriptor.capture_time >= kFrameDeadline;
@@ -84,6 +86,10 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
   ++statistics_.frame_count;
   statistics_.frame_bytes += size;
   if (!frame.payload.empty()) last_encoded_indexes_.at(frame.monitor_id) = descriptor.index;
+  if (loss_reason != LossReason::encoder_skipped) {
+    newest_change_indexes_.resize(std::max<std::size_t>(newest_change_indexes_.size(), frame.monitor_id + 1U));
+    newest_change_indexes_[frame.monitor_id] = descriptor.index;
+  }
   if (frame.is_keyframe && std::exchange(is_keyframe_granted_, false)) last_keyframe_size_ = size;
 
   // No other frame would join the batch of an encoder that obeys its frame rate target.
@@ -129,16 +135,104 @@ void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activa
   losses_.add_range(first_open_index, next_index_, interruption_reason);
 
   connection_ = &connection;
-  held_frames_ = {};
+  sent_frames_ = {};
   batch_delay_ = {};
   interrupted_index_ = last_sent_index_;
   interruption_reason_ = interruption_reason;
-  epoch_start_index_ = next_index_;
+  epoch_start_index_ = chain_start_index_ = next_index_;
+  progress_ = {.unsent_index = next_index_};
   undelivered_index_ = std::numeric_limits<FrameIndex>::max();
-  activation.first_frame_index = has_client_reported_ || activation.is_keyframe_next ? next_index_ : first_open_index;
+  activation.first_frame_index = has_client_reported_ ? next_index_ : first_open_index;
   activation.last_keyframe_size = last_keyframe_size_;
   connection.send_message(activation);
   send_losses(first_open_index);
+}
+
+FrameIndex FrameSender::find_resend_index(MoveCause cause, bool is_orderly, Timestamp now) const {
+  FrameIndex index = progress_.unsent_index + (is_orderly && progress_.remaining_duration.milliseconds > 0 ? 1 : 0);
+  if (cause == MoveCause::gateway_degraded) {
+    // Such a gateway loses many of the frames that it sends.
+    const auto recent = std::ranges::find_if(sent_frames_.get_entries(), [now](const SentFrames::Entry& entry) {
+      return entry.descriptor.capture_time > now - kMaxDuplicateAge;
+    });
+    if (recent != sent_frames_.get_entries().end()) index = std::min(index, recent->descriptor.index);
+  }
+  return std::max(index, client_next_index_.value());
+}
+
+void FrameSender::continue_epoch(DesktopSideConnection& connection, Activate activation, LossReason interruption_reason,
+                                 Timestamp now) {
+  Continuation& continuation = activation.continuation.value();
+  const bool is_orderly = continuation.kind == ContinuationKind::planned_move ||
+                          (continuation.kind == ContinuationKind::reroute_return && connection_->is_epoch_confirmed());
+  continuation.resent_end_index = get_sent_end_index();
+  // A connection carries each index at most once.
+  const FrameIndex first_index =
+      std::min(std::max(find_resend_index(activation.cause, is_orderly, now), connection.get_sent_end_index()),
+               continuation.resent_end_index);
+  connection_->suspend_flow({first_index, continuation.kind == ContinuationKind::reroute},
+                            continuation.resent_end_index);
+  if (is_orderly) {
+    continuation.start_delay = ShortDuration::from_duration(progress_.remaining_duration.to_duration() -
+                                                            (now - connection_->get_update_time()));
+  }
+  reporter_.mark_interrupted();
+  connection_ = &connection;
+  sent_frames_.set_credit({});
+  batch_delay_ = {};
+  epoch_start_index_ = first_index;
+  progress_ = {.unsent_index = first_index};
+  undelivered_index_ = std::numeric_limits<FrameIndex>::max();
+  handover_reason_ = continuation.kind == ContinuationKind::failover ? interruption_reason : LossReason::session_moved;
+  handover_deadline_ = is_orderly ? now + kHandoverTimeout : now;
+  activation.first_frame_index = first_index;
+  activation.last_keyframe_size = last_keyframe_size_;
+  activation.newest_change_indexes = newest_change_indexes_;
+  connection.send_message(activation);
+}
+
+void FrameSender::resend_frames(PayloadRate rate, Timestamp now) {
+  sent_frames_.remove_frames(0, now);
+  const auto is_resendable = [&](const SentFrames::Entry& entry) {
+    return entry.descriptor.index >= epoch_start_index_ && !losses_.find_reason(entry.descriptor.index);
+  };
+  PayloadBytes size;
+  std::array<FrameIndex, kMaxMonitorCount> keyframe_indexes{};
+  for (const SentFrames::Entry& entry : sent_frames_.get_entries()) {
+    if (!is_resendable(entry)) continue;
+    size += {std::ssize(entry.payload)};
+    if (entry.descriptor.is_keyframe()) keyframe_indexes[entry.descriptor.monitor_id] = entry.descriptor.index;
+  }
+  if (size <= rate * kFrameDeadline) keyframe_indexes = {};
+  std::vector<const SentFrames::Entry*> entries;
+  FrameIndex index = epoch_start_index_;
+  for (const SentFrames::Entry& entry : sent_frames_.get_entries()) {
+    const FrameDescriptor& descriptor = entry.descriptor;
+    if (!is_resendable(entry) || descriptor.index < keyframe_indexes[descriptor.monitor_id]) continue;
+    losses_.add_range(std::exchange(index, descriptor.index + 1), descriptor.index, handover_reason_);
+    entries.push_back(&entry);
+  }
+  losses_.add_range(index, get_sent_end_index(), handover_reason_);
+  if (now >= handover_deadline_) {
+    end_handover();
+  } else {
+    send_losses(client_next_index_.value());
+  }
+  connection_->flush_static_ticks();
+  for (const SentFrames::Entry* entry : entries) connection_->send_frame(entry->descriptor, entry->payload, now);
+}
+
+void FrameSender::end_handover() {
+  handover_deadline_ = kNever;
+  const FrameIndex first_index = client_next_index_.value_or(epoch_start_index_);
+  losses_.add_range(first_index, epoch_start_index_, handover_reason_);
+  send_losses(first_index);
+}
+
+void FrameSender::handle_missing_frame(FrameIndex index) {
+  if (index > next_index_) return;
+  acknowledge_outcomes(index);
+  progress_.unsent_index = std::min(progress_.unsent_index, index);
 }
 
 void FrameSender::send_losses(FrameIndex first_index) {
@@ -155,6 +249,7 @@ FrameIndex FrameSender::find_first_index(Timestamp client_start_time) const {
 
 void FrameSender::end_epoch(LossReason interruption_reason) {
   if (std::exchange(connection_, nullptr) == nullptr) return;
+  handover_deadline_ = kNever;
   undelivered_index_ =
       std::min(undelivered_index_.value(), queue_.empty() ? next_index_ : queue_.front().descriptor.index);
   reporter_.mark_interrupted();
@@ -188,8 +283,9 @@ void FrameSender::handle_discarded_frame(const LossNotice& notice, bool has_flow
   reporter_.record_loss(notice);
 }
 
-void FrameSender::handle_client_status(const AttachedClient& client) {
+void FrameSender::handle_client_status(const AttachedClient& client, Timestamp now) {
   if (!client.next_frame_index) return;
+  sent_frames_.remove_frames(*client.next_frame_index, now);
   if (!std::exchange(has_client_reported_, true) && client.next_frame_index < client_next_index_) {
     // A predecessor had activated the client after the report on which this epoch began.
     losses_.add_range(*client.next_frame_index, std::exchange(client_next_index_, std::nullopt).value(),
@@ -238,6 +334,7 @@ void FrameSender::end_batch(Timestamp now) {
 }
 
 void FrameSender::handle_timeout(Timestamp now) {
+  if (now >= handover_deadline_) end_handover();
   if (now < batch_end_time_) return;
   while (!queue_.empty() && (has_expired(queue_.front().descriptor, now) || connection_->is_writable())) {
     send_oldest_frame(now);
@@ -276,7 +373,7 @@ void FrameSender::send_frame(const FrameDescriptor& descriptor, std::optional<Lo
                              Timestamp now) {
   if (!loss_reason && !has_expired(descriptor, now)) {
     VUORA_CHECK_INVARIANT(last_sent_index_ < descriptor.index);
-    held_frames_.send_frame(*connection_, descriptor,
+    sent_frames_.send_frame(*connection_, descriptor,
                             cipher_.seal_payload(SealContext::from_frame(descriptor), payload), now);
     last_sent_index_ = descriptor.index;
     is_position_certain_ = true;

@@ -6,10 +6,10 @@
 #include "core/session/endpoint/desktop_session.h"
 #include "core/session/endpoint/desktop_side_connection.h"
 #include "core/session/endpoint/frame_position_store.h"
-#include "core/session/endpoint/held_frames.h"
 #include "core/session/endpoint/loss_map.h"
 #include "core/session/endpoint/loss_reporter.h"
 #include "core/session/endpoint/peer_cipher.h"
+#include "core/session/endpoint/sent_frames.h"
 
 namespace vuora {
 
@@ -27,6 +27,21 @@ class FrameSender {
   /// `connection`.
   void start_epoch(DesktopSideConnection& connection, Activate activation, Timestamp client_start_time,
                    LossReason interruption_reason);
+  /// Replaces end_epoch and start_epoch for an `activation` with a Continuation, whose indexes it sets. It suspends the
+  /// previous primary. Call resend_frames next, when the gateway knows the open monitors.
+  void continue_epoch(DesktopSideConnection& connection, Activate activation, LossReason interruption_reason,
+                      Timestamp now);
+  /// Gives the new primary the frames from the epoch's first index on. If they exceed what `rate` carries within their
+  /// deadline, each monitor's start at its newest keyframe.
+  void resend_frames(PayloadRate rate, Timestamp now);
+  /// Returns whether the frames so far permit continue_epoch.
+  [[nodiscard]] bool can_continue_epoch() const {
+    return connection_ != nullptr && has_client_reported_ && !is_awaiting_position() &&
+           last_sent_index_ >= chain_start_index_;
+  }
+  void set_progress(const FlowProgress& progress) { progress_ = progress; }
+  /// The client lacks frame `index`, whatever the primary has sent.
+  void handle_missing_frame(FrameIndex index);
   /// Waiting frames are lost as `interruption_reason`, and later frames as `no_gateway`.
   void end_epoch(LossReason interruption_reason);
   /// Returns whether no frame can be sent yet, because a predecessor's frames may have taken the next indexes.
@@ -43,12 +58,12 @@ class FrameSender {
   void end_batch(Timestamp now);
   [[nodiscard]] bool has_waiting_frames() const { return !queue_.empty(); }
 
-  [[nodiscard]] HeldFrames& get_held_frames() { return held_frames_; }
+  [[nodiscard]] SentFrames& get_sent_frames() { return sent_frames_; }
   void handle_keyframe_grant() { is_keyframe_granted_ = true; }
   /// `has_flow` is whether the gateway was still the primary when the frames reached it.
   void handle_gateway_notice(const LossNotice& notice, bool has_flow, Timestamp now);
   /// `client` is from the primary.
-  void handle_client_status(const AttachedClient& client);
+  void handle_client_status(const AttachedClient& client, Timestamp now);
   /// The client has an outcome for every frame before `index`.
   void acknowledge_outcomes(FrameIndex index);
   /// Ends the epoch, and discards the next frame index that the previous client reported.
@@ -61,7 +76,9 @@ class FrameSender {
   void save_end(bool has_client_ended);
   [[nodiscard]] const LossMap& get_losses() const { return losses_; }
 
-  [[nodiscard]] Timestamp get_next_timeout() const { return queue_.empty() ? kNever : poll_time_; }
+  [[nodiscard]] Timestamp get_next_timeout() const {
+    return std::min(queue_.empty() ? kNever : poll_time_, handover_deadline_);
+  }
   void handle_timeout(Timestamp now);
 
   /// Only the frame counters are set.
@@ -87,6 +104,15 @@ class FrameSender {
   [[nodiscard]] std::uint32_t compute_reference_distance(const EncodedFrame& frame) const;
   void send_losses(FrameIndex first_index);
   void handle_discarded_frame(const LossNotice& notice, bool has_flow, Timestamp now);
+  /// Returns one past the newest index that a gateway has been given.
+  [[nodiscard]] FrameIndex get_sent_end_index() const {
+    return queue_.empty() ? next_index_ : queue_.front().descriptor.index;
+  }
+  /// Returns the index from which the next primary takes over. `is_orderly` is whether this one will finish its frame.
+  [[nodiscard]] FrameIndex find_resend_index(MoveCause cause, bool is_orderly, Timestamp now) const;
+  /// Gives the primary a notice for each frame that was left to its predecessor and has no outcome. The client ignores
+  /// the notice of a frame that has arrived.
+  void end_handover();
   void send_oldest_frame(Timestamp now);
   void send_frame(const FrameDescriptor& descriptor, std::optional<LossReason> loss_reason, ByteView payload,
                   Timestamp now);
@@ -121,7 +147,12 @@ class FrameSender {
   Duration batch_delay_{};
   Timestamp capture_time_ = Timestamp::min();  // Of the newest tick.
   Timestamp batch_end_time_;
-  HeldFrames held_frames_;
+  SentFrames sent_frames_;
+  FrameIndex chain_start_index_ = 0;                              // Of the last epoch without a Continuation.
+  FlowProgress progress_;                                         // Of the primary.
+  std::vector<std::optional<FrameIndex>> newest_change_indexes_;  // See Activate.
+  LossReason handover_reason_ = LossReason::session_moved;        // Of a frame that neither gateway delivers.
+  Timestamp handover_deadline_ = kNever;
   LossMap losses_;
   bool is_keyframe_granted_ = false;
   PayloadBytes last_keyframe_size_;

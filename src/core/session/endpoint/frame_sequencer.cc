@@ -23,6 +23,36 @@ void FrameSequencer::start_epoch(FrameIndex first_index) {
   // A restarted desktop may reuse indexes, so no frame of an earlier epoch is a reference.
   reset_decoder();
   monitors_.resize(1);  // It may also have fewer monitors.
+  unrefreshed_monitors_ = moving_monitors_ = 0;
+}
+
+void FrameSequencer::continue_epoch(const Continuation& continuation, Timestamp now) {
+  for (auto& [index, frame] : frames_) {
+    frame.age = measure_age(frame, now);
+    frame.age_time = now;
+  }
+  resent_end_index_ = continuation.resent_end_index;
+  const MonitorMask monitors = create_monitor_mask(static_cast<MonitorId>(monitors_.size()));
+  moving_monitors_ = continuation.kind == ContinuationKind::planned_move ? monitors : 0;
+  if (continuation.kind == ContinuationKind::planned_move) return;
+  unrefreshed_monitors_ = continuation.kind == ContinuationKind::reroute_return ? 0 : monitors;
+}
+
+void FrameSequencer::track_refresh(const FrameOutcome& outcome) {
+  if (outcome.loss_reason == LossReason::encoder_skipped) return;
+  const MonitorMask monitors =
+      outcome.monitor_id ? get_monitor_bit(*outcome.monitor_id) : create_monitor_mask(kMaxMonitorCount);
+  if (outcome.loss_reason && !(displays_late_frames_ && !outcome.payload.empty())) {
+    interrupted_monitors_ |= monitors;
+    return;
+  }
+  const auto others = static_cast<MonitorMask>(~monitors);
+  unrefreshed_monitors_ |= moving_monitors_ & interrupted_monitors_ & monitors;
+  if (outcome.index >= resent_end_index_) {
+    moving_monitors_ &= others;
+    if (outcome.is_keyframe) unrefreshed_monitors_ &= others;
+  }
+  interrupted_monitors_ &= others;
 }
 
 void FrameSequencer::reset_decoder() {
@@ -70,7 +100,8 @@ void FrameSequencer::end_epoch() {
 void FrameSequencer::add_frame(ReceivedFrame frame, Timestamp now) {
   const FrameIndex index = frame.descriptor.index;
   if (index < next_index_) {
-    record_undecodable_frame(index, frame.descriptor.monitor_id);
+    const bool is_duplicate = index < resent_end_index_ && decoded_[index % decoded_.size()];
+    if (!is_duplicate) record_undecodable_frame(index, frame.descriptor.monitor_id);
     return;
   }
   frames_.try_emplace(index, std::move(frame));
@@ -97,6 +128,7 @@ ClientStatus FrameSequencer::get_status() const {
                       .last_decoded_index = has_shown_keyframe_ ? last_decoded_index_ : std::nullopt,
                       .last_undecodable_index = last_undecodable_index_,
                       .newest_late_index = newest_late_index_};
+  if (unrefreshed_monitors_ != 0) status.unrefreshed_monitors = unrefreshed_monitors_;
   if (monitors_.size() == 1) return status;
   status.monitors.emplace().reserve(monitors_.size());
   for (const Monitor& monitor : monitors_) {
@@ -104,6 +136,12 @@ ClientStatus FrameSequencer::get_status() const {
     if (!monitor.has_shown_keyframe) status.monitors->back().last_decoded_index.reset();
   }
   return status;
+}
+
+FrameAge FrameSequencer::measure_age(const ReceivedFrame& frame, Timestamp now) const {
+  if (!frame.age) return observer_.measure_frame_age(frame.descriptor.capture_time, now);
+  const Duration wait_time = now - frame.age_time;
+  return {frame.age->total + wait_time, frame.age->max_queue_delay + wait_time};
 }
 
 void FrameSequencer::emit_outcomes(Timestamp now) {
@@ -142,12 +180,14 @@ bool FrameSequencer::emit_next_outcome(Timestamp now) {
 }
 
 void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
-  FrameOutcome outcome{
-      .index = next_index_, .is_keyframe = frame.descriptor.is_keyframe(), .monitor_id = frame.descriptor.monitor_id};
+  FrameOutcome outcome{.index = next_index_,
+                       .is_keyframe = frame.descriptor.is_keyframe(),
+                       .gateway_id = frame.gateway_id,
+                       .monitor_id = frame.descriptor.monitor_id};
   Monitor& monitor = get_monitor(frame.descriptor.monitor_id);
   if (is_decodable(frame.descriptor, monitor)) {
     outcome.payload = frame.payload;
-    const FrameAge age = observer_.measure_frame_age(frame.descriptor.capture_time, now);
+    const FrameAge age = measure_age(frame, now);
     outcome.age = age.total;
     if (age.max_queue_delay >= kMaxShownAge) outcome.loss_reason = LossReason::late;
     const bool is_displayed = !outcome.loss_reason || displays_late_frames_;
@@ -174,6 +214,7 @@ void FrameSequencer::emit_outcome(const FrameOutcome& outcome, Timestamp now) {
   VUORA_CHECK_INVARIANT(frames_.empty() || frames_.begin()->first > next_index_);
   VUORA_CHECK_INVARIANT(outcome.payload.empty() || outcome.loss_reason.value_or(LossReason::late) == LossReason::late);
   decoded_[next_index_ % decoded_.size()] = last_decoded_index_ == next_index_;
+  track_refresh(outcome);
   ++next_index_;
   reordering_deadline_.reset();
   observer_.handle_outcome(outcome, now);

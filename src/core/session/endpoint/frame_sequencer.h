@@ -9,16 +9,20 @@
 
 namespace vuora {
 
+struct FrameAge {
+  Duration total{};            // An estimate, with half the round trip as the propagation delay.
+  Duration max_queue_delay{};  // An upper bound on the part that counts towards the deadline.
+};
+
 /// A complete frame at the client.
 struct ReceivedFrame {
   FrameDescriptor descriptor;  // `capture_time` is on the gateway's clock.
   PooledBuffer storage;
   ByteView payload;  // Points into `storage`.
-};
-
-struct FrameAge {
-  Duration total{};            // An estimate, with half the round trip as the propagation delay.
-  Duration max_queue_delay{};  // An upper bound on the part that counts towards the deadline.
+  GatewayId gateway_id = 0;
+  /// Set if that gateway is no longer the primary, whose clock the observer knows: the age at `age_time`.
+  std::optional<FrameAge> age;
+  Timestamp age_time;
 };
 
 /// Turns complete frames and loss notices, in any order, into exactly one outcome for each index, in index order.
@@ -42,6 +46,8 @@ class FrameSequencer {
 
   /// Frames from `first_index` on follow. The new gateway sends a notice for each earlier index.
   void start_epoch(FrameIndex first_index);
+  /// The same for an epoch with `continuation`, which keeps the waiting frames. Call it before the primary changes.
+  void continue_epoch(const Continuation& continuation, Timestamp now);
   /// Forgets the waiting frames and notices, which the next epoch's notices replace.
   void end_epoch();
   /// No earlier frame is a reference any more, and the status asks for a keyframe.
@@ -86,6 +92,9 @@ class FrameSequencer {
 
   [[nodiscard]] Monitor& get_monitor(MonitorId monitor_id);
   void record_undecodable_frame(FrameIndex index, std::optional<MonitorId> monitor_id);
+  /// Tracks whether the monitor of `outcome` needs a keyframe because of a Continuation.
+  void track_refresh(const FrameOutcome& outcome);
+  [[nodiscard]] FrameAge measure_age(const ReceivedFrame& frame, Timestamp now) const;
   void emit_outcomes(Timestamp now);
   [[nodiscard]] bool emit_next_outcome(Timestamp now);
   void emit_frame(const ReceivedFrame& frame, Timestamp now);
@@ -112,6 +121,10 @@ class FrameSequencer {
   std::optional<FrameIndex> last_undecodable_index_;
   std::optional<FrameIndex> newest_late_index_;
   std::vector<Monitor> monitors_{1};
+  FrameIndex resent_end_index_ = 0;       // Of the last Continuation.
+  MonitorMask unrefreshed_monitors_ = 0;  // See ClientStatus.
+  MonitorMask moving_monitors_ = 0;       // They have shown no frame from the destination of a planned move.
+  MonitorMask interrupted_monitors_ = 0;  // They may have lost a frame since they last showed one.
 };
 
 }  // namespace vuora

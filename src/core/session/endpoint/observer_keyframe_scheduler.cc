@@ -67,7 +67,7 @@ std::vector<KeyframeGrant> ObserverKeyframeScheduler::poll_grants(PayloadRate ra
   if (monitors == 0) return {};
   grant_time_ = now;
   // The user's link carries all of them in the time of a planned move's keyframe, whatever the observers' links carry.
-  const PayloadBytes user_budget = rate_target * kMoveKeyframeDuration / std::popcount(monitors);
+  const PayloadBytes user_budget = rate_target * kOwnKeyframeDuration / std::popcount(monitors);
   budget = std::max(std::min(std::max(budget, min_budget_), user_budget), kMinKeyframeBudget);
   std::vector<KeyframeGrant> grants;
   for (MonitorId monitor_id = 0; monitor_id < kMaxMonitorCount; ++monitor_id) {

@@ -90,9 +90,21 @@ struct KeyframeRequestEnd {
   FrameIndex request_index = 0;  // The client's next index at the request.
 };
 
+/// Sent through a standby while the primary is late, or the client's feedback there.
+struct RouteProbe {};
+
+/// The answer, on the same connection.
+struct RouteAnswer {
+  FrameIndex next_frame_index = 0;  // As in ClientStatus.
+  bool is_primary_silent = false;   // No datagram has come from it for kRouteSilence.
+};
+
+/// Two probes, each with a copy through the primary, lie within this time.
+inline constexpr Duration kRouteSilence = 45ms;
+
 using DesktopToClient = MessageVariant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate,
-                                       GrantAnswer, FinalOutcomes, OpenMonitors>;
+                                       GrantAnswer, FinalOutcomes, OpenMonitors, RouteProbe>;
 using ClientToDesktop = MessageVariant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames,
-                                       DesktopReplaced, ClientReplaced, KeyframeRequestEnd>;
+                                       DesktopReplaced, ClientReplaced, KeyframeRequestEnd, RouteAnswer>;
 
 }  // namespace vuora

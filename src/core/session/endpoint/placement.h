@@ -45,6 +45,10 @@ class Placement {
   /// A distant client takes longer to connect to each gateway.
   void set_client_round_trip(Duration round_trip) { client_round_trip_ = round_trip; }
   [[nodiscard]] bool is_client_distant() const { return client_round_trip_ > kLongRoundTrip; }
+  /// Returns the ready connection other than `primary` whose gateway is the best destination of a move for
+  /// `move_cause`.
+  [[nodiscard]] DesktopSideConnection* find_standby(const DesktopSideConnection* primary,
+                                                    std::optional<MoveCause> move_cause, Timestamp now) const;
 
  private:
   /// Returns how long the primary's gateway waits for a client that replaces its stream.
@@ -67,10 +71,6 @@ class Placement {
   /// Narrows the search of a session that leaves the degraded `primary` together with very many others.
   void limit_crowded_search(SearchPlan& plan, const DesktopSideConnection& primary) const;
   void record_impairments(Timestamp now);
-  /// Returns the ready connection other than `primary` whose gateway is the best destination of a move for
-  /// `move_cause`.
-  [[nodiscard]] DesktopSideConnection* find_standby(const DesktopSideConnection* primary,
-                                                    std::optional<MoveCause> move_cause, Timestamp now) const;
   [[nodiscard]] SearchPlan update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now);
   /// Dials and marks standbys or destinations. Sets `top_connection` to the best-ranked viable one.
   SearchResult search_gateways(const SearchPlan& plan, const DesktopSideConnection* primary,

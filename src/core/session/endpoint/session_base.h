@@ -113,7 +113,10 @@ class SessionBase : public SessionConnections<Interface, Connection> {
     const auto content = Decoder(plaintext.value_or(ByteView{})).decode_value<SealedContent>();
     if (!content || !is_permitted(*content)) return;
     std::visit(Overloaded{[&](const AudioPacket& packet) {
-                            if (&connection == this->primary_) handle_audio_packet(packet, now);
+                            // A desktop's times are on its gateway's clock, and a client's on its own.
+                            const bool is_current = &connection == this->primary_ ||
+                                                    (Connection::kRole == Role::desktop && this->primary_ != nullptr);
+                            if (is_current) handle_audio_packet(packet, now);
                           },
                           [&](const AudioReport& report) {
                             if (report.limits) audio_sender_.get_policy().set_limits(*report.limits);

@@ -72,12 +72,12 @@ void StreamReplacer::retire_connection(const ClientSideConnection& connection, b
 
 void StreamReplacer::renew_standbys() {
   const auto is_primary = [](const ClientSideConnection& connection) {
-    return connection.get_epoch() != 0 && connection.is_responsive();
+    return connection.is_activated() && connection.is_responsive();
   };
   if (connections_.find_connection(is_primary) == nullptr) return;
   should_renew_standbys_ = false;
   for (ClientSideConnection& connection : connections_) {
-    if (connection.is_established() && connection.get_epoch() == 0) connection.request_new_stream();
+    if (connection.is_established() && !connection.is_activated()) connection.request_new_stream();
   }
 }
 

@@ -34,12 +34,26 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
   frame_observer_ = &frame_observer;
   first_frame_index_ = request.first_frame_index;
   status_arrival_time_ = now;
-  record_.identity.epoch = request.epoch;
-  record_.activation_cause = request.cause;
-  publish_record();
+  is_primary_ = true;
+  continuation_ = request.continuation;
+  const bool was_active = std::exchange(record_.identity.epoch, request.epoch) != 0;
+  if (!was_active) record_.activations.value.is_reroute_only = true;
+  if (record_.activations.value.is_reroute_only && (!continuation_ || is_move(continuation_->kind))) {
+    record_move(request.cause);
+  } else {
+    ++record_.activations.value.reroute_count;
+    publish_record();
+  }
+  if (was_active) path_.forget_congestion();
   path_.set_uplink_rate(context_.core.get_config().scheduler.uplink_rate);
   path_.activate_path(request.path, now);
   send_echo(now);
+}
+
+void ClientConnection::record_move(MoveCause cause) {
+  if (!std::exchange(record_.activations.value.is_reroute_only, false)) return;
+  record_.activation_cause = cause;
+  publish_record();
 }
 
 void ClientConnection::adopt_account(const std::string& account) {
@@ -81,7 +95,7 @@ void ClientConnection::handle_status(const ClientStatus& status, Timestamp arriv
 
 bool ClientConnection::is_silent(Timestamp now) const {
   const Duration round_trip = echoes_.get_round_trip().to_duration();
-  const Duration interval = echoes_.get_heartbeat_interval(record_.identity.epoch != 0);
+  const Duration interval = echoes_.get_heartbeat_interval(is_primary_);
   return get_silence(now) > interval + round_trip + kClientSilenceMargin + get_tolerance();
 }
 
@@ -178,10 +192,11 @@ void ClientConnection::send_echo(Timestamp now) {
   if (is_echo_held_) return;
   echoes_.cancel_echo();
   if (!is_attached()) return;
-  if (status_.highest_epoch < record_.identity.epoch && !is_silent(now))
-    echoes_.schedule_echo(now + kActivationEchoInterval);
+  const bool is_announcing = is_primary_ && status_.highest_epoch < record_.identity.epoch;
+  if (is_announcing && !is_silent(now)) echoes_.schedule_echo(now + kActivationEchoInterval);
   ClientEcho echo = echoes_.create_echo(now);
-  echo.epoch = record_.identity.epoch;
+  echo.epoch = is_primary_ ? record_.identity.epoch : 0;
+  if (is_announcing) echo.continuation = continuation_;
   echo.first_frame_index = first_frame_index_;
   echo.is_desktop_attached = is_desktop_heard(now);
   echo.condition = {context_.core.get_health().is_degraded(now), bottleneck_};

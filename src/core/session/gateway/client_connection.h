@@ -15,7 +15,12 @@ class ClientConnection final : private PathSender::Observer {
   /// `frame_observer` gets the path's released frames, and must live for as long as the path holds any.
   void activate_connection(const Activate& request, PathSender::Observer& frame_observer, Timestamp now);
   /// The record is published with its next change.
-  void mark_as_observer() { record_.is_observer = {true}; }
+  void mark_as_observer() { record_.activations.value.is_observer = true; }
+  /// Makes the connection a standby again, which may still finish its frames.
+  void suspend_connection() { is_primary_ = false; }
+  [[nodiscard]] bool is_primary() const { return is_primary_; }
+  /// Books the current epoch's reroute as a move.
+  void record_move(MoveCause cause);
   /// Books the connection to `account`, unless it has one.
   void adopt_account(const std::string& account);
   void set_desktop_attached(bool is_attached, Timestamp now);
@@ -70,7 +75,7 @@ class ClientConnection final : private PathSender::Observer {
   /// Returns whether the client has not moved on. What follows the activation's echo needs no confirmation of it.
   [[nodiscard]] bool is_epoch_current() const { return status_.highest_epoch <= record_.identity.epoch; }
   [[nodiscard]] bool may_send_frames(Timestamp now) const {
-    return is_epoch_confirmed() || (is_epoch_current() && !is_silent(now));
+    return is_epoch_confirmed() || ((is_epoch_current() || !is_primary_) && !is_silent(now));
   }
   [[nodiscard]] EchoResponder& get_echoes() { return echoes_; }
   /// Returns the time since the last ClientStatus, or since the activation if that is later.
@@ -108,7 +113,8 @@ class ClientConnection final : private PathSender::Observer {
   FrameIndex first_frame_index_ = 0;
   bool has_ledger_account_ = !account_.empty();
   bool has_status_ = false;
-  QuicId written_quic_id_ = 0;                // Of the latest burst's route.
+  QuicId written_quic_id_ = 0;  // Of the latest burst's route.
+  bool is_primary_ = false;
   bool is_echo_held_ = false;                 // By the replication window.
   Bottleneck bottleneck_ = Bottleneck::none;  // Of the newest second.
   Timestamp client_checkpoint_time_ = kNever;
@@ -121,6 +127,7 @@ class ClientConnection final : private PathSender::Observer {
   ReplicationWindow replication_window_;
   PathSender path_;
   ClientRecord client_record_;
+  std::optional<Continuation> continuation_;
 };
 
 }  // namespace vuora

@@ -9,6 +9,8 @@ constexpr Duration kMinUpdateInterval = 5ms;
 constexpr Duration kMaxReplicatingRoundTrip = 45ms;
 /// That of a nearer one does so with a margin.
 constexpr Duration kMaxSteadyRoundTrip = 35ms;
+/// A client at a round trip of 300 ms notices a reset and is activated again within this time, also in a tunnel.
+constexpr Duration kClientReturnTimeout = 3s;
 
 LossReason get_loss_reason(CloseReason reason, Role closing_role, bool is_move_expected) {
   switch (reason) {
@@ -42,7 +44,9 @@ void DesktopControl::handle_heartbeat(const DesktopHeartbeat& heartbeat, Timesta
 
 void DesktopControl::reserve_slot(const ReservationRequest& request, Timestamp now) {
   PeerStream& desktop = peers_.get_desktop()->stream;
-  if (flow_ || !desktop.admit_message(PeerChannel::control, sizeof(request), now)) return;
+  if (!desktop.admit_message(PeerChannel::control, sizeof(request), now)) return;
+  if (flow_ && flow_->get_suspension()) end_suspended_flow(now);
+  if (flow_) return;
   desktop.send_message(account_.acquire_slot() ? moves_.reserve_slot(request.move, desktop.get_weight(), now)
                                                : ReservationAnswer{});
 }
@@ -51,22 +55,54 @@ void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
   answered_epoch_ = request.epoch;
   flow_end_reason_.reset();
+  if (flow_ && flow_->get_suspension()) end_suspended_flow(now);
   const bool is_valid = !flow_ && connection != nullptr && connection->is_attached() &&
                         connection->get_gateway_record().identity.connection_id == request.connection_id &&
-                        request.epoch > connection->get_client_status().highest_epoch;
+                        request.epoch > std::max(connection->get_client_status().highest_epoch,
+                                                 connection->get_gateway_record().identity.epoch);
   update_account(now);
   if (is_valid && !account_.acquire_slot()) {
     context_.count_rejection(Rejection::account_full);
-  } else if (is_valid && moves_.acquire_slot(request.cause, now)) {
+  } else if (is_valid && moves_.acquire_slot(request, now)) {
     flow_ = std::make_unique<VideoFlow>(context_, peers_.get_desktop()->stream, *connection, account_, request,
                                         peers_.get_max_rate(), now);
-    ++context_.counters.activation_counts[request.cause];
-    peers_.get_client()->stream.report_event(
-        {.kind = ConnectionEventKind::session_activated, .cause = request.cause, .epoch = request.epoch});
+    const ContinuationKind kind = request.continuation ? request.continuation->kind : ContinuationKind::failover;
+    is_rerouted_ = kind == ContinuationKind::reroute;
+    if (is_move(kind)) {
+      record_move(request.cause);
+    } else {
+      ++(is_rerouted_ ? context_.counters.reroute_count : context_.counters.reroute_return_count);
+    }
   } else if (is_valid) {
     context_.count_rejection(Rejection::gateway_full);
   }
   send_update(now);
+}
+
+void DesktopControl::record_move(MoveCause cause) {
+  ++context_.counters.activation_counts[cause];
+  peers_.get_client()->stream.report_event(
+      {.kind = ConnectionEventKind::session_activated, .cause = cause, .epoch = answered_epoch_});
+}
+
+void DesktopControl::confirm_reroute(const ConfirmReroute& confirmation) {
+  if (!flow_ || !is_rerouted_) return;
+  flow_->get_encoder().get_inherited_picture()->confirm_reroute();
+  if (!confirmation.move_cause) return;
+  is_rerouted_ = false;
+  peers_.get_connection()->record_move(*confirmation.move_cause);
+  record_move(*confirmation.move_cause);
+}
+
+void DesktopControl::end_suspended_flow(Timestamp now) {
+  // The desktop gives the next primary a notice for every frame without an outcome.
+  std::ignore = flow_->close_flow(LossReason::session_moved, now);
+  if (flow_->get_suspension()->may_return) {
+    moves_.keep_slot(now + kMaxRerouteDuration);
+  } else {
+    context_.core.release_session_slot();
+  }
+  flow_.reset();
 }
 
 void DesktopControl::refuse_frame(FrameIndex index) {
@@ -74,7 +110,7 @@ void DesktopControl::refuse_frame(FrameIndex index) {
 }
 
 void DesktopControl::request_move_if_needed(Timestamp now) {
-  if (!flow_) return;
+  if (!flow_ || flow_->get_suspension()) return;
   SessionStatus status = peers_.get_status();
   flow_->collect_status(status);
   // The share covers the session's messages too.
@@ -108,13 +144,16 @@ Duration DesktopControl::choose_checkpoint_interval(ClientConnection& connection
 
 void DesktopControl::poll_update(Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
+  if (flow_ && flow_->has_finished(now)) end_suspended_flow(now);
   health_.poll_sample(peers_, now);
   moves_.expire_reservation(now);
   if (!flow_ && !moves_.has_reservation()) account_.release_slot();
   if (connection != nullptr && connection->has_changed_since_checkpoint() && connection->is_attached()) {
     request_update(last_update_time_ + choose_checkpoint_interval(*connection, now));
   }
-  if (now >= update_time_ || (flow_ && flow_->has_urgent_update())) send_update(now);
+  if (now >= update_time_ ||
+      (flow_ && (flow_->has_urgent_update() || (has_standby() && flow_->has_new_feedback_timeout(now)))))
+    send_update(now);
 }
 
 void DesktopControl::handle_desktop_detached() {
@@ -128,13 +167,13 @@ void DesktopControl::handle_desktop_detached() {
 void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_role, Timestamp now) {
   request_update(now);
   if (!flow_) return;
-  flow_end_reason_ = get_loss_reason(reason, closing_role, moves_.is_move_expected(now));
+  flow_end_reason_ = get_loss_reason(reason, closing_role, flow_->get_suspension() || moves_.is_move_expected(now));
   for (const LossNotice& notice : flow_->close_flow(*flow_end_reason_, now)) {
     peers_.get_client()->stream.send_common_message(notice);
   }
   flow_.reset();
   if (closing_role == Role::client && (reason == CloseReason::peer_detached || reason == CloseReason::replaced)) {
-    moves_.keep_slot(now);
+    moves_.keep_slot(now + kClientReturnTimeout);
   } else {
     context_.core.release_session_slot();
   }
@@ -177,6 +216,7 @@ void DesktopControl::send_update(Timestamp now) {
     update.flow_control = flow_->take_flow_control(now);
     has_batch_delay_ = update.flow_control.batch_delays.frame.milliseconds > 0;
     update.frame_rate_target = flow_->get_frame_rate_target();
+    if (has_standby()) update.progress = flow_->take_progress(now);
     if (update.flow_control.stall_budget.count > 0) update_time_ = now + kCheckpointInterval;
   }
   peers_.get_desktop()->stream.send_message(update);

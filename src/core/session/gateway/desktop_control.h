@@ -8,7 +8,8 @@
 namespace vuora {
 
 /// The gateway's side of the control protocol with one session's desktop: heartbeats, session updates, activation and
-/// move requests. It owns the video flow, which exists while this gateway is the primary.
+/// move requests. It owns the video flow, which exists while this gateway is the primary, and until a suspended one
+/// has finished.
 class DesktopControl final : public SessionPeers::Observer {
  public:
   /// `peers` is not used before the constructor returns.
@@ -23,6 +24,7 @@ class DesktopControl final : public SessionPeers::Observer {
   void handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   void reserve_slot(const ReservationRequest& request, Timestamp now);
   void activate_flow(const Activate& request, Timestamp now);
+  void confirm_reroute(const ConfirmReroute& confirmation);
   /// Reports a frame that arrived after the end of the flow as lost.
   void refuse_frame(FrameIndex index);
   /// Asks the desktop to move if the gateway is draining or its uplink limits the session. Call it once a second.
@@ -58,6 +60,9 @@ class DesktopControl final : public SessionPeers::Observer {
   [[nodiscard]] Availability get_availability(Timestamp now) const;
   [[nodiscard]] Duration choose_checkpoint_interval(ClientConnection& connection, Timestamp now) const;
   void send_update(Timestamp now);
+  void record_move(MoveCause cause);
+  /// Removes a suspended flow. The client's connection stays open as a standby.
+  void end_suspended_flow(Timestamp now);
 
   ShardContext& context_;
   SessionPeers& peers_;
@@ -68,6 +73,7 @@ class DesktopControl final : public SessionPeers::Observer {
   Timestamp last_update_time_;
   std::optional<DesktopHeartbeat> heartbeat_;
   Epoch answered_epoch_ = 0;
+  bool is_rerouted_ = false;      // The flow began with a reroute that has not become a move.
   bool has_batch_delay_ = false;  // In the last update. The desktop then delays its acknowledgments too.
   Timestamp heartbeat_arrival_time_;
   EnumArray<DiscardCause, Traffic> checkpoint_discards_;  // In the last update.

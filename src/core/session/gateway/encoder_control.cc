@@ -18,8 +18,6 @@ constexpr double kLightShareFraction = 0.65;
 constexpr Duration kMeasurementTimeout = 500ms;
 /// The same after a move, where the wait counts towards promise 5's limit.
 constexpr Duration kResumeMeasurementTimeout = 150ms;
-/// A keyframe that follows its Activate arrives within this time.
-constexpr Duration kAnnouncedKeyframeTimeout = 50ms;
 /// Without a measurement, a byte budget must fit the slowest link that promise 5 covers.
 constexpr WireRate kUnmeasuredBudgetRate = WireRate::from_mbps(4);
 /// Other traffic shows as this much queue, or as a lower fraction of the peak rate than the flow's own queue explains.
@@ -65,14 +63,18 @@ EncoderControl::EncoderControl(ShardContext& context, ClientConnection& connecti
     : context_(context),
       connection_(connection),
       capabilities_(request.encoder),
-      has_moved_(request.epoch > 1),
+      has_moved_(request.epoch > 1 && !request.continuation),
       message_size_(get_message_size(connection)),
       measurement_deadline_(now + (request.epoch == 1 ? kMeasurementTimeout : kResumeMeasurementTimeout)),
-      first_grant_time_(request.is_keyframe_next ? now + kAnnouncedKeyframeTimeout : now),
+      inherited_(request.continuation ? std::make_unique<InheritedPicture>(request) : nullptr),
       grant_time_(now),
       admission_(context.core.get_uplink().get_grant_pacer(), request.encoder.obeys_targets,
                  request.last_keyframe_size),
-      freeze_monitor_(now) {}
+      freeze_monitor_(now) {
+  // The connection may have carried an earlier epoch.
+  probe_size_ = connection.get_gateway_record().transport.probes.wire_bytes;
+  newest_recovery_index_ = request.first_frame_index;
+}
 
 bool EncoderControl::record_frame(Frame& frame, WireBytes wire_size, bool continues_answer) {
   const FrameDescriptor& descriptor = frame.descriptor;
@@ -96,6 +98,7 @@ inline void EncoderControl::count_frame(Frame& frame, WireBytes wire_size, bool 
   const FrameDescriptor& descriptor = frame.descriptor;
   (is_solicited ? granted_size_ : unsolicited_size_) += wire_size;
   freeze_monitor_.record_frame(descriptor);
+  if (inherited_) inherited_->record_frame(descriptor);
   if (is_granted || descriptor.is_keyframe()) newest_recovery_index_ = descriptor.index;
   if (is_granted) {
     frame.recovery_attempt = ++recovery_attempt_;
@@ -112,7 +115,8 @@ void EncoderControl::handle_client_status(Timestamp now) {
                                 now);
   const bool has_recovered =
       first_answer_index_ && status.last_decoded_index >= first_answer_index_ && !status.newest_late_index;
-  if (has_recovered || (first_answer_index_ && freeze_monitor_.get_unconfirmed_age() == 0ns)) {
+  const bool is_current = has_recovered || (first_answer_index_ && freeze_monitor_.get_unconfirmed_age() == 0ns);
+  if (is_current && !lacks_continuation_keyframe()) {
     recovery_attempt_ = 0;
     max_budget_ = kMaxFrameSize;
     first_answer_index_.reset();
@@ -135,7 +139,20 @@ Duration EncoderControl::compute_overdue_time() const {
 bool EncoderControl::needs_grant(bool has_standing_queue) const {
   // The loss report precedes the client's verdict by up to the frame's deadline.
   return connection_.get_path().get_status().newest_incomplete_index >= newest_recovery_index_ ||
-         needs_freeze_grant(has_standing_queue);
+         needs_freeze_grant(has_standing_queue) || needs_continuation_grant(0);
+}
+
+bool EncoderControl::needs_continuation_grant(MonitorId monitor_id) const {
+  return inherited_ && inherited_->needs_grant(monitor_id, find_epoch_status());
+}
+
+bool EncoderControl::lacks_continuation_keyframe() const {
+  return inherited_ && inherited_->lacks_keyframe(0, find_epoch_status());
+}
+
+bool EncoderControl::permits_reference_recovery(MonitorId monitor_id) const {
+  return capabilities_.supports_reference_recovery &&
+         !(inherited_ && inherited_->lacks_keyframe(monitor_id, find_epoch_status()));
 }
 
 bool EncoderControl::needs_freeze_grant(bool has_standing_queue) const {
@@ -225,7 +242,7 @@ Timestamp EncoderControl::get_grant_time() const {
   const PathStatus& path = connection_.get_path().get_status();
   // On a longer path no report arrives in time, so the wait would only delay the first picture.
   const bool awaits_measurement = !path.is_measured && path.min_round_trip < kMeasurementTimeout;
-  return std::max(admission_.get_poll_time(), awaits_measurement ? measurement_deadline_ : first_grant_time_);
+  return std::max(admission_.get_poll_time(), awaits_measurement ? measurement_deadline_ : Timestamp::min());
 }
 
 std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
@@ -233,38 +250,40 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
   // Until the client confirms this epoch, its status describes the previous one.
   const std::optional<FrameIndex> decoded_index =
       connection_.is_epoch_confirmed() ? connection_.get_client_status().last_decoded_index : std::nullopt;
+  const bool is_keyframe_awaited = !decoded_index || lacks_continuation_keyframe();
   // A new flow has measured the whole link, and does not know its share of a busy one yet.
   const PathStatus& path = connection_.get_path().get_status();
   const bool is_link_busy = path.foreign_queue_delay > kBusyLinkQueueDelay + path.jitter ||
                             path.sustainable_rate < path.peak_rate * kBusyLinkRateFraction;
-  const bool is_rate_assumed = capabilities_.obeys_targets && (!path.is_measured || (!decoded_index && is_link_busy));
+  const bool is_rate_assumed =
+      capabilities_.obeys_targets && (!path.is_measured || (is_keyframe_awaited && is_link_busy));
   const WireRate rate = is_rate_assumed ? std::min(forecast.rate, kUnmeasuredBudgetRate) : forecast.rate;
-  const RecoveryCapacity capacity{.rate = convert_to_payload_rate(rate),
-                                  .send_budget = send_budget,
-                                  .link_queue_delay = connection_.get_path().get_status().queue_delay,
-                                  .session_count = context_.core.get_active_session_count(),
-                                  .is_overloaded = forecast.is_overloaded,
-                                  .is_resuming = has_moved_ && !decoded_index,
-                                  .is_starving = forecast.is_uplink_limited &&
-                                                 unsolicited_rate_ > forecast.rate * kStarvingShareFraction &&
-                                                 queue.drains_before_answer(forecast),
-                                  .has_broken_chain = queue.has_broken_chain(),
-                                  .is_planned = forecast.plan.has_value()};
+  const RecoveryCapacity capacity{
+      .rate = convert_to_payload_rate(rate),
+      .send_budget = send_budget,
+      .link_queue_delay = connection_.get_path().get_status().queue_delay,
+      .session_count = context_.core.get_active_session_count(),
+      .is_overloaded = forecast.is_overloaded,
+      .is_resuming = has_moved_ ? !decoded_index : first_answer_index_ && lacks_continuation_keyframe(),
+      .is_starving = forecast.is_uplink_limited && unsolicited_rate_ > forecast.rate * kStarvingShareFraction &&
+                     queue.drains_before_answer(forecast),
+      .has_broken_chain = queue.has_broken_chain(),
+      .is_planned = forecast.plan.has_value()};
   std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
   if (!budget) return std::nullopt;
   if (capacity.is_resuming && connection_.get_path().get_status().route.is_tunnelled) {
     budget = std::min(*budget, kMaxTunnelResumeBudget);
   }
   if (is_picture_frozen()) budget = std::max(*budget / 2, kMinKeyframeBudget);
-  if (!decoded_index || is_picture_frozen()) {
+  if (is_keyframe_awaited || is_picture_frozen()) {
     // Whatever made the previous answer late or incomplete, a smaller one is less exposed to it.
     budget = std::min(*budget, max_budget_);
   }
   max_budget_ = std::max(*budget / (is_picture_frozen() ? 4 : 2), kMinKeyframeBudget);
   grant_time_ = forecast.now;
   // A frame predicted from a reference would be too small to use a planned flow's share.
-  const bool has_reference = capabilities_.supports_reference_recovery && !capacity.is_planned && decoded_index &&
-                             queue.is_decodable(*decoded_index);
+  const bool has_reference =
+      permits_reference_recovery(0) && !capacity.is_planned && decoded_index && queue.is_decodable(*decoded_index);
   granted_reference_index_ = has_reference ? decoded_index : std::nullopt;
   ++context_.counters.keyframe_grant_count;
   return KeyframeGrant{.byte_budget = *budget, .reference_index = granted_reference_index_};

@@ -5,6 +5,7 @@
 #include "core/scheduler/keyframe_admission.h"
 #include "core/session/gateway/client_connection.h"
 #include "core/session/gateway/freeze_monitor.h"
+#include "core/session/gateway/inherited_picture.h"
 
 namespace vuora {
 
@@ -42,7 +43,14 @@ class EncoderControl {
   [[nodiscard]] bool needs_grant(bool has_standing_queue) const;
   /// The same, if that is because no monitor has shown a frame for too long.
   [[nodiscard]] bool needs_freeze_grant(bool has_standing_queue) const;
-  [[nodiscard]] bool supports_reference_recovery() const { return capabilities_.supports_reference_recovery; }
+  /// Returns whether the monitor's recovery frame may be predicted from an earlier frame.
+  [[nodiscard]] bool permits_reference_recovery(MonitorId monitor_id) const;
+  /// Returns whether the monitor needs a grant for the keyframe that follows a Continuation.
+  [[nodiscard]] bool needs_continuation_grant(MonitorId monitor_id) const;
+  /// Returns null unless the epoch has a Continuation.
+  [[nodiscard]] InheritedPicture* get_inherited_picture() const { return inherited_.get(); }
+  /// See FreezeMonitor.
+  [[nodiscard]] Timestamp get_reception_time() const { return freeze_monitor_.get_reception_time(); }
   [[nodiscard]] bool is_picture_frozen() const { return compute_overdue_time() > 0ns; }
   /// Returns a grant if one is due. Call it at get_grant_time for as long as the flow needs recovery.
   [[nodiscard]] std::optional<KeyframeGrant> poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
@@ -66,6 +74,12 @@ class EncoderControl {
  private:
   /// `is_granted` marks the first answer to a grant, and `is_solicited` any answer.
   void count_frame(Frame& frame, WireBytes wire_size, bool is_granted, bool is_solicited);
+  /// Describes the first monitor.
+  [[nodiscard]] bool lacks_continuation_keyframe() const;
+  /// Returns null until the client has confirmed this epoch.
+  [[nodiscard]] const ClientStatus* find_epoch_status() const {
+    return connection_.is_epoch_confirmed() ? &connection_.get_client_status() : nullptr;
+  }
   /// Returns for how long a recovery has been overdue, or 0 if it is not or the encoder is unresponsive.
   [[nodiscard]] Duration compute_overdue_time() const;
   [[nodiscard]] PayloadRate convert_to_payload_rate(WireRate rate) const;
@@ -73,7 +87,7 @@ class EncoderControl {
   ShardContext& context_;
   ClientConnection& connection_;
   EncoderCapabilities capabilities_;
-  bool has_moved_;
+  bool has_moved_;  // Without its references, so that the picture waits for the keyframe.
   WireBytes unsolicited_size_;
   WireBytes granted_size_;
   Duration measured_duration_{};
@@ -91,7 +105,7 @@ class EncoderControl {
   WireRate mean_target_rate_;
   WireRate announced_target_rate_;
   Timestamp measurement_deadline_;
-  Timestamp first_grant_time_;
+  std::unique_ptr<InheritedPicture> inherited_;
   Timestamp grant_time_;
   int recovery_attempt_ = 0;                 // Grants since the client last showed an answer.
   PayloadBytes max_budget_ = kMaxFrameSize;  // Falls with each of them.

@@ -7,9 +7,6 @@ namespace {
 
 constexpr Duration kPeriodicCheckInterval = 1s;
 
-/// An update that is due this soon goes with the current frame, which saves a wake-up.
-constexpr Duration kTimerSlack = 20ms;
-
 /// Excludes a frame's body. It holds the largest LedgerHandover, whose decoded lists are ten times their encoding.
 constexpr std::size_t kMaxDecodedSize = 16'384;
 
@@ -155,6 +152,10 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
                         [&](const ReservationRequest& request) { control_.reserve_slot(request, now); },
                         [&](const Activate& request) { control_.activate_flow(request, now); },
                         [&](const ObserverRefusal& refusal) { relay_.handle_refusal(refusal, now); },
+                        [&](const SuspendFlow& request) {
+                          if (flow != nullptr) flow->suspend_flow(request, now);
+                        },
+                        [&](const ConfirmReroute& confirmation) { control_.confirm_reroute(confirmation); },
                         [&](const DeferredMessage& deferred) { peers_.defer_message(deferred, now); },
                         [&](const DetachClient& request) {
                           if (connection != nullptr &&
@@ -216,7 +217,7 @@ void GatewaySession::handle_datagram(const DatagramArrival& arrival, Timestamp n
 
 void GatewaySession::coalesce_timers(Timestamp now) {
   if (get_flow() == nullptr) return;
-  if (control_.get_update_time() <= now + kTimerSlack) control_.request_update(now);
+  if (control_.get_update_time() <= now + kUpdateSlack) control_.request_update(now);
 }
 
 SessionSchedule GatewaySession::advance_session(Timestamp now) {

@@ -24,6 +24,8 @@ void add_counters(const GatewayCounters& part, GatewayCounters& total) {
   total.discarded_frame_counts += part.discarded_frame_counts;
   total.keyframe_grant_count += part.keyframe_grant_count;
   total.activation_counts += part.activation_counts;
+  total.reroute_count += part.reroute_count;
+  total.reroute_return_count += part.reroute_return_count;
   total.slow_resume_count += part.slow_resume_count;
   total.rejection_counts += part.rejection_counts;
   std::ranges::transform(total.queue_delay_counts, part.queue_delay_counts, total.queue_delay_counts.begin(),

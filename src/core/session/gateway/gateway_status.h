@@ -48,7 +48,9 @@ struct GatewayCounters {
   std::uint64_t received_frame_count = 0;
   EnumArray<LossReason, std::uint64_t> discarded_frame_counts;
   std::uint64_t keyframe_grant_count = 0;
-  EnumArray<MoveCause, std::uint64_t> activation_counts;
+  EnumArray<MoveCause, std::uint64_t> activation_counts;  // Starts and moves.
+  std::uint64_t reroute_count = 0;
+  std::uint64_t reroute_return_count = 0;
   std::uint64_t slow_resume_count = 0;  // Activations after which the client decoded no frame for 1.4 s.
   EnumArray<Rejection, std::uint64_t> rejection_counts;
   std::array<std::uint64_t, kQueueDelayBounds.size() + 1> queue_delay_counts{};  // Sent frames, enqueue to dequeue.

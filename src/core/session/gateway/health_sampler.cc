@@ -137,7 +137,7 @@ void HealthSampler::submit_sample(const SessionPeers& peers, Timestamp now) {
   ClientConnection* const connection = peers.get_connection();
   HealthMonitor& health = core_.get_health();
   const bool is_attached = connection != nullptr && connection->is_attached();
-  set_active(is_attached && connection->get_gateway_record().identity.epoch != 0);
+  set_active(is_attached && connection->is_primary());
   sample_time_ = now + std::clamp(kTotalSampleInterval * health.get_session_count(), kMinHealthSampleInterval,
                                   kMaxHealthSampleInterval);
   const double own_stall_fraction = core_.get_uplink().get_health().stall_fraction;

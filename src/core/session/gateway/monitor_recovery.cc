@@ -10,8 +10,8 @@ namespace {
 
 /// As KeyframeAdmission repeats a grant that goes unanswered.
 constexpr Duration kMonitorRetryInterval = 1s;
-/// The other monitors answer the desktop's grant for a planned move within this time of the first.
-constexpr Duration kMoveAnswerTimeout = 150ms;
+/// The first monitor answers a grant from before the others were opened within this time.
+constexpr Duration kEarlyAnswerTimeout = 150ms;
 /// Whatever made an answer late or incomplete, a smaller one is less exposed to it.
 constexpr int kMaxBudgetHalvingCount = 4;
 
@@ -30,19 +30,26 @@ MonitorRecovery::MonitorRecovery(ClientConnection& connection, EncoderControl& e
   first.needs_keyframe = !newest_index;
   if (!admission.is_awaiting_answer()) return;
   first.granted_count = 1;
-  first.retry_time = now + kMoveAnswerTimeout;
+  first.retry_time = now + kEarlyAnswerTimeout;
 }
 
-void MonitorRecovery::set_open_monitors(MonitorMask monitors, bool is_granted, Timestamp now) {
+void MonitorRecovery::inherit_chains(const InheritedPicture& picture, FrameIndex first_index) {
+  for (MonitorId monitor_id = 0; monitor_id < kMaxMonitorCount && first_index > 0; ++monitor_id) {
+    const std::optional<FrameIndex> index = picture.get_change_index(monitor_id);
+    if (!index) continue;
+    Monitor& monitor = monitors_[monitor_id];
+    monitor.newest_index = std::min(*index, first_index - 1);
+    monitor.newest_recovery_index = first_index;
+    monitor.needs_keyframe = false;
+    queue_.inherit_head(monitor_id, *monitor.newest_index);
+  }
+}
+
+void MonitorRecovery::set_open_monitors(MonitorMask monitors) {
   open_monitors_ = monitors;
   for (MonitorId monitor_id = 0; monitor_id < kMaxMonitorCount; ++monitor_id) {
     Monitor& monitor = monitors_[monitor_id];
-    if ((monitors & get_monitor_bit(monitor_id)) == 0) {
-      monitor = {.keyframe_size = monitor.keyframe_size};
-    } else if (is_granted) {
-      monitor.granted_count = std::popcount(monitors);
-      monitor.retry_time = now + kMoveAnswerTimeout;
-    }
+    if ((monitors & get_monitor_bit(monitor_id)) == 0) monitor = {.keyframe_size = monitor.keyframe_size};
   }
 }
 
@@ -82,11 +89,8 @@ void MonitorRecovery::handle_desktop_loss(const LossNotice& notice, Timestamp no
 
 MonitorStatus MonitorRecovery::get_client_status(MonitorId monitor_id) const {
   // Until the client confirms this epoch, its status describes the previous one.
-  if (!connection_.is_epoch_confirmed()) return {};
-  const ClientStatus& status = connection_.get_client_status();
-  if (status.monitors) return monitor_id < status.monitors->size() ? (*status.monitors)[monitor_id] : MonitorStatus{};
-  if (monitor_id > 0) return {};
-  return {status.last_decoded_index, status.last_undecodable_index, status.newest_late_index};
+  return connection_.is_epoch_confirmed() ? get_monitor_status(connection_.get_client_status(), monitor_id)
+                                          : MonitorStatus{};
 }
 
 bool MonitorRecovery::handle_client_status(Timestamp now) {
@@ -109,7 +113,8 @@ bool MonitorRecovery::handle_client_status(Timestamp now) {
 Timestamp MonitorRecovery::get_request_time(MonitorId monitor_id, bool is_frozen) const {
   if ((open_monitors_ & get_monitor_bit(monitor_id)) == 0) return kNever;
   const Monitor& monitor = monitors_[monitor_id];
-  if (monitor.needs_keyframe || queue_.needs_recovery(monitor_id)) return monitor.retry_time;
+  if (monitor.needs_keyframe || queue_.needs_recovery(monitor_id) || encoder_.needs_continuation_grant(monitor_id))
+    return monitor.retry_time;
   const MonitorStatus client = get_client_status(monitor_id);
   const std::optional<FrameIndex> next_index = connection_.get_client_status().next_frame_index;
   const bool is_settled = next_index > monitor.newest_index;
@@ -173,8 +178,8 @@ KeyframeGrant MonitorRecovery::create_grant(MonitorId monitor_id, PayloadBytes b
                                             Timestamp now) {
   Monitor& monitor = monitors_[monitor_id];
   const std::optional<FrameIndex> decoded_index = get_client_status(monitor_id).last_decoded_index;
-  const bool has_reference = encoder_.supports_reference_recovery() && !monitor.needs_keyframe && decoded_index &&
-                             queue_.is_decodable(*decoded_index);
+  const bool has_reference = encoder_.permits_reference_recovery(monitor_id) && !monitor.needs_keyframe &&
+                             decoded_index && queue_.is_decodable(*decoded_index);
   monitor.granted_reference_index = has_reference ? decoded_index : std::nullopt;
   monitor.granted_count = granted_count;
   monitor.grant_time = now;

@@ -18,8 +18,9 @@ class MonitorRecovery {
   MonitorRecovery(ClientConnection& connection, EncoderControl& encoder, FrameQueue& queue,
                   std::optional<FrameIndex> newest_index, FrameIndex newest_keyframe_index, Timestamp now);
 
-  /// `is_granted` is whether the desktop has granted them a keyframe itself, for a planned move.
-  void set_open_monitors(MonitorMask monitors, bool is_granted, Timestamp now);
+  /// Makes the monitors continue their chains from before `first_index`. Call it before the flow's first frame.
+  void inherit_chains(const InheritedPicture& picture, FrameIndex first_index);
+  void set_open_monitors(MonitorMask monitors);
   [[nodiscard]] MonitorMask get_open_monitors() const { return open_monitors_; }
 
   /// As EncoderControl::record_frame.

@@ -16,10 +16,6 @@ constexpr int kMinLimitedSecondCount = 4;
 constexpr Duration kBalancingInterval = 31s;
 /// Before this part of kHealthWindow has passed since its start, a gateway may not have met any of its host's stalls.
 constexpr double kMinObservedFraction = 0.25;
-/// The sessions of a draining gateway arrive within one second.
-constexpr PayloadBytes kMaxMoveKeyframeBudget{80'000};
-/// A client at a round trip of 300 ms notices a reset and is activated again within this time, also in a tunnel.
-constexpr Duration kClientReturnTimeout = 3s;
 
 }  // namespace
 
@@ -40,7 +36,8 @@ ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uin
   if (request.cause == MoveCause::gateway_degraded && observed_fraction < kMinObservedFraction) return {};
   if (is_balancing_move(request.cause) && core_.get_health().is_on_probation(now)) return {};
   const bool lacks_cpu_time = core_.get_uplink().is_batching() || core_.count_usable_slots() == 0;
-  if (lacks_cpu_time && is_balancing_move(request.cause)) return {};
+  // The fair share contains an overload of the uplink, but a lack of CPU time slows all of the gateway's sessions.
+  if (lacks_cpu_time && request.cause != MoveCause::drain && request.cause != MoveCause::gateway_degraded) return {};
   const UplinkLoad load = core_.get_load();
   if (request.cause == MoveCause::count && !core_.get_count_balancer().acquire_arrival(
                                                core_.get_active_session_count(), core_.get_fleet().get_counts(), now)) {
@@ -50,8 +47,7 @@ ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uin
   if (!core_.acquire_session_slot()) return {};
   reservation_expiry_time_ = now + kReservationLifetime;
   is_slot_kept_ = false;
-  const WireBytes size = core_.get_uplink().get_service_rate(weight) * kMoveKeyframeDuration;
-  return {std::min(PayloadBytes{size.count}, kMaxMoveKeyframeBudget)};
+  return {.is_granted = true};
 }
 
 void MovePlanner::expire_reservation(Timestamp now) {
@@ -60,14 +56,20 @@ void MovePlanner::expire_reservation(Timestamp now) {
   core_.release_session_slot();
 }
 
-void MovePlanner::keep_slot(Timestamp now) {
-  reservation_expiry_time_ = now + kClientReturnTimeout;
+void MovePlanner::keep_slot(Timestamp expiry_time) {
+  reservation_expiry_time_ = expiry_time;
   is_slot_kept_ = true;
 }
 
-bool MovePlanner::acquire_slot(MoveCause cause, Timestamp now) {
-  earliest_balancing_time_ =
-      is_balancing_move(cause) || cause == MoveCause::gateway_degraded ? now + kBalancingInterval : now;
+bool MovePlanner::acquire_slot(const Activate& request, Timestamp now) {
+  const MoveCause cause = request.cause;
+  if (!request.continuation || is_move(request.continuation->kind)) {
+    earliest_balancing_time_ =
+        is_balancing_move(cause) || cause == MoveCause::gateway_degraded ? now + kBalancingInterval : now;
+  } else {
+    // A rerouted session must be free to return, and a stall has lowered the shares of the gateway that it returns to.
+    earliest_balancing_time_ = std::max(earliest_balancing_time_, now + kMaxRerouteDuration);
+  }
   limited_second_count_ = 0;
   request_expiry_time_ = Timestamp::min();
   if (std::exchange(reservation_expiry_time_, std::nullopt)) return true;
@@ -82,7 +84,7 @@ std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, W
                           share < std::min(status.path.drain_rate, max_rate) &&
                           status.offered_rate > share * kLimitedShareFraction;
   limited_second_count_ = std::clamp(limited_second_count_ + (is_limited ? 1 : -1), 0, kMinLimitedSecondCount);
-  // The sessions' calls have random phases, which spreads the moves and their keyframes over one second.
+  // The sessions' calls have random phases, which spreads the moves over one second.
   if (core_.is_draining()) return MoveRequest{.cause = MoveCause::drain};
   if (now < earliest_balancing_time_) return std::nullopt;
   const bool needs_rate = limited_second_count_ >= kMinLimitedSecondCount;
@@ -90,7 +92,7 @@ std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, W
                                                                    core_.get_fleet().get_counts(), now)) {
     return std::nullopt;
   }
-  // Each move costs handshakes and a keyframe, so a gateway that lacks CPU time asks for one at a time.
+  // Each move costs handshakes, so a gateway that lacks CPU time asks for one at a time.
   const bool permits_search = needs_rate && core_.get_balancer().acquire_search(now);
   if (needs_rate && !permits_search && core_.get_uplink().is_batching()) return std::nullopt;
   request_expiry_time_ = now + kDestinationSearchTimeout + kReservationLifetime;

@@ -15,13 +15,13 @@ class MovePlanner {
 
   [[nodiscard]] ReservationAnswer reserve_slot(const MoveRequest& request, std::uint32_t weight, Timestamp now);
   void expire_reservation(Timestamp now);
-  /// Turns the active session's slot into a reservation for the return of its client.
-  void keep_slot(Timestamp now);
+  /// Turns the active session's slot into a reservation for its return, or its client's, until `expiry_time`.
+  void keep_slot(Timestamp expiry_time);
   [[nodiscard]] bool has_reservation() const { return reservation_expiry_time_.has_value(); }
   [[nodiscard]] bool has_kept_slot() const { return reservation_expiry_time_ && is_slot_kept_; }
   /// Takes the reserved slot or a free one for an activation, and returns whether there was one. The caller releases
   /// it.
-  [[nodiscard]] bool acquire_slot(MoveCause cause, Timestamp now);
+  [[nodiscard]] bool acquire_slot(const Activate& request, Timestamp now);
 
   /// Returns the request for the desktop of the active session with `status`, if it should move. Call it once a second.
   /// `max_rate` is the limit of the session's tokens.

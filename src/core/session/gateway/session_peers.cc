@@ -191,7 +191,7 @@ bool SessionPeers::may_report_end(const SessionPeer& peer) const {
 void SessionPeers::detach_desktop(CloseReason reason, Timestamp now) {
   const bool ends_session = reason == CloseReason::session_closed || reason == CloseReason::session_revoked ||
                             (reason == CloseReason::session_ended && client_ != nullptr && is_client_ended());
-  if (client_ != nullptr && (observer_.is_active() || ends_session)) {
+  if (client_ != nullptr && (observer_.is_active() || ends_session || reason == CloseReason::session_moved)) {
     client_->state = PeerState::closing;
     client_->accepts_handovers = is_orderly_close(reason);
     const CloseReason client_reason =
@@ -281,7 +281,7 @@ SessionStatus SessionPeers::get_status() const {
     status.path = connection_->get_path().get_status();
     status.gateway_record = connection_->get_gateway_record();
     status.client_record = connection_->get_client_record();
-    status.epoch = status.gateway_record.identity.epoch;
+    status.epoch = connection_->is_primary() ? status.gateway_record.identity.epoch : 0;
   }
   return status;
 }

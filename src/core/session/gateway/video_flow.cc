@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "core/protocol/monitors.h"
+
 namespace vuora {
 namespace {
 
@@ -41,6 +43,10 @@ constexpr Duration kLimitingQueueDelay = 60ms;
 constexpr Duration kLimitingClientSilence = 500ms;
 /// The cursor follows the link's estimate for this long after a frame has waited for kLimitingQueueDelay.
 constexpr Duration kLinkLimitDuration = 3s;
+/// A queue or a single loss rarely leaves the client without a datagram to confirm for this long.
+constexpr Duration kFeedbackMargin = 45ms;
+/// By then a suspended flow's frames have expired, and the desktop has given the next primary their notices.
+constexpr Duration kMaxFinishDuration = 500ms;
 
 DiscardCause get_discard_cause(LossReason reason) {
   switch (reason) {
@@ -93,11 +99,18 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       encoder_(context, connection, request, now),
       start_delay_(request, now),
       first_frame_index_(request.first_frame_index),
-      is_keyframe_next_(request.is_keyframe_next),
-      resume_deadline_(desktop.get_claims().observer ? kNever : now + kSlowResumeDuration),
+      resume_deadline_(request.continuation || desktop.get_claims().observer ? kNever : now + kSlowResumeDuration),
       queue_(request.first_frame_index, *this) {
+  const bool was_active = connection_.get_gateway_record().identity.epoch != 0;
   connection_.activate_connection(request, *this, now);
-  if (request.is_keyframe_next) queue_.expect_answer();
+  if (request.continuation) {
+    queue_.inherit_frames();
+    start_time_ = now + std::min(request.continuation->start_delay.to_duration(), kMaxSendBudget);
+  }
+  // The connection may have carried an earlier epoch.
+  const ReceiveCounters& confirmed = connection_.get_gateway_record().transport.confirmed;
+  if (was_active) std::ignore = loss_meter_.update_counters(confirmed);
+  overflowed_traffic_ = confirmed.overflowed;
   if (context_.tracer != nullptr) connection_.get_path().enable_send_reports();
   share_.select_account(account_.get_account());
   encoder_.update_rate_target(get_fair_share(), max_rate_, 0ms);
@@ -132,7 +145,7 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
   next_frame_index_ = descriptor.index + 1;
   is_newest_frame_missing_ = false;
   refresh_time_ = kNever;
-  const bool repeats_resume = descriptor.is_keyframe() &&
+  const bool repeats_resume = descriptor.is_keyframe() && encoder_.get_inherited_picture() == nullptr &&
                               connection_.get_client_status().next_frame_index > newest_keyframe_index_ &&
                               !connection_.get_client_status().last_decoded_index;
   if (descriptor.is_keyframe()) newest_keyframe_index_ = descriptor.index;
@@ -197,16 +210,55 @@ void VideoFlow::handle_open_monitors(const OpenMonitors& message, Timestamp now)
     monitors_ = std::make_unique<MonitorRecovery>(connection_, encoder_, queue_,
                                                   has_frames ? std::optional(next_frame_index_ - 1) : std::nullopt,
                                                   newest_keyframe_index_, now);
+    const InheritedPicture* const picture = encoder_.get_inherited_picture();
+    if (picture != nullptr && !has_frames) monitors_->inherit_chains(*picture, first_frame_index_);
   }
-  monitors_->set_open_monitors(message.monitors, is_keyframe_next_ && !has_frames, now);
+  monitors_->set_open_monitors(message.monitors);
+}
+
+void VideoFlow::suspend_flow(const SuspendFlow& request, Timestamp now) {
+  suspension_ = request;
+  finish_deadline_ = now + kMaxFinishDuration;
+  resume_deadline_ = kNever;
+  connection_.suspend_connection();
+  queue_.discard_frames(LossReason::session_moved, now, request.end_index);
+  if (current_frame_index_ >= request.end_index) {
+    abandon_started_frame(current_frame_index_, LossReason::session_moved, now);
+  }
 }
 
 void VideoFlow::handle_cursor(const CursorUpdate& update, Timestamp now) {
   if (!cursor_.set_cursor(update, now)) context_.count_rejection(Rejection::message_rate_limit);
 }
 
+void VideoFlow::handle_inherited_status(InheritedPicture& picture, Timestamp now) {
+  const ClientStatus& status = connection_.get_client_status();
+  const FrameIndex end_index =
+      std::min(status.next_frame_index.value_or(0), picture.get_continuation().resent_end_index);
+  while (const std::optional<Frame> frame = queue_.remove_frame_before(end_index)) {
+    connection_.record_discard(DiscardCause::superseded,
+                               connection_.get_path().compute_frame_traffic(frame->get_body_size()));
+    trace_frame({.descriptor = frame->descriptor,
+                 .enqueue_time = frame->enqueue_time,
+                 .dequeue_time = now,
+                 .loss_reason = LossReason::superseded});
+  }
+  if (!connection_.is_epoch_confirmed()) return;
+  const MonitorMask stale_monitors = picture.take_stale_monitors(status);
+  for (MonitorId monitor_id = 0; (stale_monitors >> monitor_id) != 0; ++monitor_id) {
+    if ((stale_monitors & get_monitor_bit(monitor_id)) == 0) continue;
+    if (monitors_) {
+      monitors_->handle_desktop_loss({.reason = LossReason::encoder_dropped, .monitor_id = monitor_id}, now);
+    } else {
+      refresh_time_ = now + kRefreshDelay;
+    }
+  }
+}
+
 void VideoFlow::handle_client_status(Timestamp now) {
+  if (suspension_) return;
   encoder_.handle_client_status(now);
+  if (InheritedPicture* const picture = encoder_.get_inherited_picture()) handle_inherited_status(*picture, now);
   const ClientStatus& status = connection_.get_client_status();
   if (status.last_decoded_index >= first_frame_index_ && now < resume_deadline_) resume_deadline_ = kNever;
   if (monitors_ && monitors_->handle_client_status(now)) bottleneck_signals_.has_network_loss = true;
@@ -258,9 +310,10 @@ Timestamp VideoFlow::advance_flow(Timestamp now) {
     }
   }
   if (now >= notices_.get_send_time()) notices_.send_notices(now);
-  if (now >= cursor_.get_send_time()) cursor_.send_cursor(now);
+  if (!suspension_ && now >= cursor_.get_send_time()) cursor_.send_cursor(now);
   return std::min({queue_.get_next_deadline(), requested_frame_ ? requested_frame_->send_deadline : kNever,
-                   notices_.get_send_time(), cursor_.get_send_time(), forecast ? get_grant_time() : grant_time});
+                   notices_.get_send_time(), suspension_ ? finish_deadline_ : cursor_.get_send_time(),
+                   forecast ? get_grant_time() : grant_time});
 }
 
 void VideoFlow::start_next_frame(Timestamp now) {
@@ -326,11 +379,15 @@ void VideoFlow::abandon_started_frame(FrameIndex index, LossReason reason, Times
 }
 
 void VideoFlow::trace_frame(const FrameTransfer& transfer) {
-  if (context_.tracer != nullptr) context_.tracer->record_frame(desktop_.get_claims().session_id, transfer);
+  if (context_.tracer == nullptr) return;
+  FrameTransfer traced = transfer;
+  traced.is_resent = is_resent(transfer.descriptor.index);
+  context_.tracer->record_frame(desktop_.get_claims().session_id, traced);
 }
 
 void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
   if (transfer.loss_reason) trace_frame(transfer);
+  if (suspension_ && transfer.descriptor.index >= suspension_->end_index) return;
   // A frame that had expired when it arrived was delayed by the desktop.
   if (transfer.loss_reason == LossReason::deadline_expired && transfer.dequeue_time > transfer.enqueue_time) {
     bottleneck_signals_.has_late_frames = true;
@@ -340,7 +397,11 @@ void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
   // A fragment that the client reported lost may still arrive, reordered or as a duplicate.
   if (transfer.loss_reason && transfer.loss_reason != LossReason::network_loss &&
       transfer.loss_reason != LossReason::client_socket_overflow) {
-    unreported_losses_.push_back(create_notice(transfer.descriptor, *transfer.loss_reason));
+    // The client may have decoded a resent reference from the previous primary.
+    const bool is_in_doubt =
+        transfer.loss_reason == LossReason::reference_lost && is_resent(transfer.descriptor.get_reference_index());
+    unreported_losses_.push_back(
+        create_notice(transfer.descriptor, is_in_doubt ? LossReason::session_moved : *transfer.loss_reason));
     return;
   }
   // Only the client knows whether an unacknowledged frame arrived. The notice tells it that no more of it will.
@@ -356,10 +417,15 @@ void VideoFlow::report_losses(Timestamp now) {
   // Invalidating a frame appends the losses of its dependents.
   while (!unreported_losses_.empty()) {
     const auto oldest = std::ranges::min_element(unreported_losses_, {}, &LossNotice::first_index);
-    const LossNotice notice = *oldest;
+    LossNotice notice = *oldest;
     unreported_losses_.erase(oldest);
+    // Only the client knows whether a resent frame is lost, and it tells the desktop of each with this reason.
+    if (is_resent(notice.first_index)) {
+      notice.reason = LossReason::session_moved;
+    } else {
+      append_notice(desktop_notices_, notice);
+    }
     notices_.add_notice(notice, notice.first_index < current_frame_index_ ? now : now + kNoticeBatchDelay);
-    append_notice(desktop_notices_, notice);
     queue_.invalidate_frame(notice.first_index, now);
   }
   if (desktop_notices_.size() >= kMaxDesktopNoticeCount) send_desktop_notices();
@@ -373,6 +439,10 @@ void VideoFlow::send_desktop_notices() {
 bool VideoFlow::needs_grant() const {
   // An epoch resumes at a keyframe that is shown. One that arrived late was only decoded.
   const ClientStatus& client = connection_.get_client_status();
+  if (const InheritedPicture* const picture = encoder_.get_inherited_picture();
+      picture != nullptr && !connection_.is_epoch_confirmed()) {
+    return queue_.needs_recovery() || (!picture->has_several_monitors() && encoder_.needs_continuation_grant(0));
+  }
   // A static screen sends no later frame that would replace a lost or late one.
   const bool is_picture_stale = (is_newest_frame_missing_ && is_settled()) ||
                                 (client.newest_late_index && *client.newest_late_index + 1 >= next_frame_index_);
@@ -381,7 +451,7 @@ bool VideoFlow::needs_grant() const {
 }
 
 Timestamp VideoFlow::get_grant_time() const {
-  if (is_path_stalled_) return kNever;
+  if (is_path_stalled_ || suspension_) return kNever;
   if (is_planned_request_due_) return *is_planned_request_due_ ? encoder_.get_grant_time() : kNever;
   Timestamp request_time = is_settled() ? refresh_time_ : kNever;
   if (monitors_) {
@@ -475,6 +545,26 @@ FlowControl VideoFlow::take_flow_control(Timestamp now) {
   return control;
 }
 
+bool VideoFlow::is_feedback_overdue(Timestamp now) const {
+  const PathSender& path = connection_.get_path();
+  // TCP's timeouts delay one tunnel and not another.
+  return path.has_tail_timeout() && !path.get_status().route.is_tunnelled && !suspension_ &&
+         path.is_feedback_overdue(kFeedbackMargin, now) && encoder_.get_reception_time() < now - kFeedbackMargin;
+}
+
+FlowProgress VideoFlow::take_progress(Timestamp now) {
+  has_reported_overdue_feedback_ = is_feedback_overdue(now);
+  const PathSender& path = connection_.get_path();
+  const bool is_sending = requested_frame_ || !path.can_start_frame();
+  const MonitorMask open_monitors = monitors_ ? monitors_->get_open_monitors() : 1;
+  return {
+      .unsent_index = is_sending ? current_frame_index_ : queue_.get_first_index().value_or(next_frame_index_),
+      .is_feedback_overdue = has_reported_overdue_feedback_,
+      .is_keyframe_pending = (connection_.get_client_status().unrefreshed_monitors.value_or(0) & open_monitors) != 0,
+      .remaining_duration =
+          ShortDuration::from_duration(is_sending ? get_started_size() / path.get_status().drain_rate + 1ms : 0ms)};
+}
+
 std::optional<FrameRate> VideoFlow::get_frame_rate_target() const {
   const std::optional<FrameRate> client_rate = connection_.get_client_status().max_frame_rate;
   const std::optional<FrameRate> cpu_rate = limiter_.get_frame_rate();
@@ -523,7 +613,7 @@ Duration VideoFlow::get_debt_delay() const {
 
 Timestamp VideoFlow::get_release_time() const {
   const Duration delay = get_debt_delay();
-  return delay == 0ns ? Timestamp{} : current_capture_time_ + min_ingest_delay_ + delay;
+  return delay == 0ns ? start_time_ : std::max(current_capture_time_ + min_ingest_delay_ + delay, start_time_);
 }
 
 Duration VideoFlow::get_send_budget() const {

@@ -31,6 +31,14 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void handle_desktop_loss(const LossNotice& notice, Timestamp now);
   void handle_open_monitors(const OpenMonitors& message, Timestamp now);
   void handle_cursor(const CursorUpdate& update, Timestamp now);
+  /// See SuspendFlow. The flow then sends no grant and no cursor.
+  void suspend_flow(const SuspendFlow& request, Timestamp now);
+  [[nodiscard]] const std::optional<SuspendFlow>& get_suspension() const { return suspension_; }
+  /// Returns whether the flow is suspended, and has nothing left to do.
+  [[nodiscard]] bool has_finished(Timestamp now) const {
+    return suspension_ && (now >= finish_deadline_ || connection_.get_client_status().next_frame_index >=
+                                                          std::min(suspension_->end_index, next_frame_index_));
+  }
   /// Acts on the connection's newest ClientStatus.
   void handle_client_status(Timestamp now);
 
@@ -56,10 +64,11 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] bool is_waiting_for_desktop() const;
   /// Sets the fields of `state` by which the scheduler ranks a ready flow. `started_size` is unsent in its path.
   void describe_flow(FlowState& state, WireBytes started_size, Timestamp now) const;
-  /// Returns when the current frame has borne its part of the gateway's debt.
+  /// Returns when the current frame has borne its part of the gateway's debt, and the previous primary has finished.
   [[nodiscard]] Timestamp get_release_time() const;
   /// Returns the limits for a SessionUpdate, and remembers them as announced.
   [[nodiscard]] FlowControl take_flow_control(Timestamp now);
+  [[nodiscard]] FlowProgress take_progress(Timestamp now);
   /// Returns the lower of the client's limit and that of the last take_flow_control.
   [[nodiscard]] std::optional<FrameRate> get_frame_rate_target() const;
   /// Returns whether the client has reported an outcome for every frame received.
@@ -69,6 +78,10 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] WireBytes get_queued_size() const { return queue_.get_size(); }
   /// Returns whether a SessionUpdate must not wait for its regular time.
   [[nodiscard]] bool has_urgent_update() const { return encoder_.has_urgent_rate_target(); }
+  /// Returns whether the client's feedback is overdue, and the last FlowProgress did not say so.
+  [[nodiscard]] bool has_new_feedback_timeout(Timestamp now) const {
+    return connection_.get_path().has_tail_timeout() && !has_reported_overdue_feedback_ && is_feedback_overdue(now);
+  }
   [[nodiscard]] const FlowShare& get_share() const { return share_; }
   [[nodiscard]] WireRate get_fair_share() const { return share_.get_fair_share(desktop_.get_weight()); }
   [[nodiscard]] const EncoderControl& get_encoder() const { return encoder_; }
@@ -93,6 +106,11 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void start_frame(Frame frame, Timestamp now);
   void discard_requested_frame(LossReason reason, Timestamp now);
   void report_losses(Timestamp now);
+  /// Returns whether the client may also get frame `index` from the previous primary.
+  [[nodiscard]] bool is_resent(FrameIndex index) const {
+    return encoder_.get_inherited_picture() != nullptr && encoder_.get_inherited_picture()->is_resent(index);
+  }
+  void handle_inherited_status(InheritedPicture& picture, Timestamp now);
   [[nodiscard]] ServiceForecast get_forecast(Timestamp now) const;
   /// Other workers change the shares at any time, so a caller that has tested a plan must use that one.
   [[nodiscard]] ServiceForecast get_forecast(const std::optional<ServicePlan>& plan, Timestamp now) const;
@@ -106,6 +124,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   /// See FlowControl::stall_budget.
   [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
   [[nodiscard]] Duration get_debt_delay() const;
+  /// See FlowProgress.
+  [[nodiscard]] bool is_feedback_overdue(Timestamp now) const;
   [[nodiscard]] bool needs_grant() const;
   /// Returns when to poll for a grant, or kNever if the flow needs none.
   [[nodiscard]] Timestamp get_grant_time() const;
@@ -132,9 +152,10 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   FrameIndex current_frame_index_;
   FrameIndex newest_keyframe_index_ = 0;
   bool is_newest_frame_missing_ = false;  // The desktop lost it.
-  bool is_path_stalled_ = false;          // As of the last advance_flow. The flow then claims no share and no grants.
-  bool has_standing_queue_ = false;       // The current frame waited long for its start, and had others behind it.
-  Timestamp refresh_time_ = kNever;       // When a change that the encoder has dropped needs a grant.
+  bool has_reported_overdue_feedback_ = false;
+  bool is_path_stalled_ = false;     // As of the last advance_flow. The flow then claims no share and no grants.
+  bool has_standing_queue_ = false;  // The current frame waited long for its start, and had others behind it.
+  Timestamp refresh_time_ = kNever;  // When a change that the encoder has dropped needs a grant.
   ServiceMeter service_meter_;
   std::unique_ptr<MonitorRecovery> monitors_;  // Null while the desktop has only ever had its first monitor open.
   KeyframeTiming keyframe_timing_;
@@ -160,7 +181,9 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   EncoderControl encoder_;
   StartDelay start_delay_;
   FrameIndex first_frame_index_;
-  bool is_keyframe_next_;  // As in Activate.
+  std::optional<SuspendFlow> suspension_;
+  Timestamp finish_deadline_ = kNever;
+  Timestamp start_time_;  // See Continuation::start_delay.
   Timestamp resume_deadline_;
   std::vector<Bottleneck> silent_seconds_;  // Recorded once the client's next report shows whether it was paused.
   Timestamp last_silent_time_;

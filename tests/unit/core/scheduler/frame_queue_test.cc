@@ -242,12 +242,6 @@ TEST_F(FrameQueueTest, KeepsRepeatedAnswerOfStaticMonitorsThatAreCapturedInTurn)
   EXPECT_TRUE(queue_.has_unfinished_answer(true));
 }
 
-TEST_F(FrameQueueTest, KeepsEveryMonitorsKeyframeAfterPlannedMove) {
-  queue_.expect_answer();
-  for (int monitor = 0; monitor < 3; ++monitor) push_frame(70'000, 0);
-  EXPECT_THAT(pop_frames(), ElementsAre(0, 1, 2));
-}
-
 TEST_F(FrameQueueTest, AnswerOfOverloadedMonitorsWaitsForNoDelta) {
   for (const std::uint32_t distance : {0, 0, 2, 2}) push_frame(20'000, distance);
   forecast_.is_overloaded = true;

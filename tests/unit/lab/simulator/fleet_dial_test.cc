@@ -136,8 +136,10 @@ TEST(FleetDialTest, SessionsReturnToARestartedZoneWithoutLosingAFrame) {
 
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
   std::vector<GatewayId> gateways(kFleetSessionCount);
+  for (const StateRow& row : run.read_rows<StateRow>()) {
+    if (row.role == Role::client && row.state == SessionState::active) gateways[row.session_id] = row.gateway;
+  }
   for (const OutcomeRow& row : run.read_rows<OutcomeRow>()) {
-    if (row.is_shown) gateways[row.session_id] = row.gateway;
     ASSERT_TRUE(row.time < 10s || row.is_shown || row.reason == LossReason::encoder_skipped)
         << get_enum_name(row.reason);
   }

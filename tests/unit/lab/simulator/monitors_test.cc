@@ -102,14 +102,15 @@ TEST_F(MonitorsTest, KeyframeStormOnOneMonitorLeavesTheOthersFrames) {
   EXPECT_EQ(other.keyframe_count, 0);
 }
 
-TEST_F(MonitorsTest, EachMonitorResumesAtOneKeyframe) {
+TEST_F(MonitorsTest, EachMonitorNeedsOneKeyframeAfterKillAndNoneAfterDrain) {
   for (const std::string_view action : {"kill_gateway", "drain_gateway"}) {
     const SimulatedRun run(format_scenario(
         8, format_static_event(3, 10s) + fmt::format(", {{at_s = 3, action = '{}', gateway = 0}}", action),
         "monitor_count = 4"));
     EXPECT_THAT(run.get_failures(), testing::IsEmpty()) << action;
     for (MonitorId monitor_id = 0; monitor_id < 4; ++monitor_id) {
-      EXPECT_EQ(count_frames(run, monitor_id, 1s).keyframe_count, 1) << action << " " << int{monitor_id};
+      EXPECT_EQ(count_frames(run, monitor_id, 1s).keyframe_count, action == "kill_gateway" ? 1 : 0)
+          << action << " " << int{monitor_id};
     }
   }
 }

@@ -76,7 +76,7 @@ TEST(ResumeTest, HalvesBudgetOfEachRepeatedResumeKeyframe) {
   for (const CapturedRow& frame : run.read_rows<CapturedRow>()) {
     if (frame.is_keyframe && frame.capture_time > 4s) keyframe_sizes.insert(frame.size_bytes);
   }
-  EXPECT_THAT(keyframe_sizes, testing::IsSupersetOf({80'000, 40'000, 20'000}));
+  EXPECT_THAT(keyframe_sizes, testing::IsSupersetOf({300'000, 80'000, 40'000}));
 }
 
 TEST(ResumeTest, SettlesOutcomesAndLedgerBehindOneSecondQueue) {

@@ -279,15 +279,6 @@ TEST_F(DesktopSessionTest, MovesToCongestedGatewayForDrainButNotForOverload) {
   EXPECT_TRUE(get_ranked_gateway(1).stored_records.back().is_closed);
 }
 
-TEST_F(DesktopSessionTest, GrantsAtLeastTheMinimumBudgetForDrain) {
-  start_session();
-  get_ranked_gateway(0).outbox.emplace_back(MoveRequest{MoveCause::drain});
-  run_for(10ms);
-
-  ASSERT_THAT(observer_.grants, SizeIs(1));
-  EXPECT_EQ(observer_.grants[0].byte_budget, kMinKeyframeBudget);
-}
-
 TEST_F(DesktopSessionTest, LeavesDegradedGatewayForOneThatHasJustRefusedBalancing) {
   start_session();
   get_ranked_gateway(1).availability = Availability::congested;

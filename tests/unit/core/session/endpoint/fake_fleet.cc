@@ -162,7 +162,7 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
       [&](const ReservationRequest& request) {
         const bool is_granted =
             gateway.availability == Availability::available || request.move.cause == MoveCause::drain;
-        gateway.outbox.emplace_back(is_granted ? ReservationAnswer{PayloadBytes{80'000}} : ReservationAnswer{});
+        gateway.outbox.emplace_back(ReservationAnswer{is_granted});
       },
       [](const FrameOffer& /*offer*/) {},
       [&](const LedgerHandover& handover) {
@@ -177,6 +177,8 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
       [&](const PeerMessage& message) { handle_peer_message(gateway, message); },
       [](const DeferredMessage& /*message*/) {},
       [](const OpenMonitors& /*message*/) {},
+      [](const SuspendFlow& /*message*/) {},
+      [](const ConfirmReroute& /*message*/) {},
       [](const ObserverRefusal& /*message*/) {},
       [](UnknownMessage /*message*/) { ADD_FAILURE() << "the desktop sent an unknown message"; },
       [&](const TokenRenewal& /*renewal*/) { ++gateway.renewal_count; },

@@ -96,9 +96,9 @@ TEST(MovePlannerTest, LackOfCpuTimeRefusesLoginsAndBalancingButNoResume) {
   GatewayCore& core = gateway.add_flows(50, 1, 0.01).exhaust_cpu_time(kNow);
   EXPECT_EQ(core.get_availability(kNow), Availability::full);
   EXPECT_EQ(core.get_coarse_load(kNow).free_slot_count, 0);
-  EXPECT_FALSE(MovePlanner(core).acquire_slot(MoveCause::session_start, kNow));
+  EXPECT_FALSE(MovePlanner(core).acquire_slot({.cause = MoveCause::session_start}, kNow));
   EXPECT_EQ(gateway.count_admitted_moves(1), 0);
-  EXPECT_TRUE(MovePlanner(core).acquire_slot(MoveCause::desktop_restarted, kNow));
+  EXPECT_TRUE(MovePlanner(core).acquire_slot({.cause = MoveCause::desktop_restarted}, kNow));
 }
 
 TEST(MovePlannerTest, GatewayThatLacksCpuTimeAsksForOneMoveAtATime) {
