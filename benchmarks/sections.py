@@ -143,6 +143,7 @@ COMMAND_SECTIONS = {
     "desktop": "scripts/setup vnc && benchmarks/desktop/compare_vnc.py --run-count $RUN_COUNT",
     "membership": "scripts/setup --no-build test && benchmarks/membership.py --repeat-count $RUN_COUNT",
     "fleet_faults": "scripts/setup --no-build test && benchmarks/fleet_faults/fleet_faults.py",
+    "rerouting": "benchmarks/rerouting.py --command run --run-count $RUN_COUNT",
     "fleet_simulated": "benchmarks/fleet_simulations.py",
     "floor_simulated": "benchmarks/floor.py --command 'simulate --threads 8'",
     "floor": "benchmarks/floor.py --command run --run-count $RUN_COUNT",
