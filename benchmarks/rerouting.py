@@ -42,6 +42,7 @@ class Case:
 
 def define_group(name: str, session_count: int, trace: str, gateway: int = 0, **keys: Any) -> Table:
     trace_path = SCENARIO_DIRECTORY.parent / "data" / "traces" / f"{trace}.csv"
+    keys["reroutes_on_silence"] = True
     return {"name": name, "session_count": session_count, "trace": str(trace_path), "gateway": gateway, **keys}
 
 

@@ -24,5 +24,3 @@ Only one seed was traced further, because the code at fault was being replaced.
 With the new rate controller and scheduler, about 50 replayed seeds fail, including regressions. Most of the
 new ones miss `fair_share` by under two points, with an encoder that ignores targets; seed 273 gets 44% less than its share.
 The others are bursts of 5.5 to 8.9 ms, and one case of `link_rate` and two of `true_reason`.
-
-Seed 400095 breaks `true_reason` since rerouting. Its session is rerouted after its last frame, so the new gateway has no send row that shows the move to the checker.

@@ -52,6 +52,13 @@ The limit is the update interval of a steady light session, 150 ms, plus the mar
 A resent frame made a session look attached to its new gateway from that frame's capture, up to 200 ms before the gateway could serve it, and `fair_share`
 counted that time. A send row now says whether its frame was resent, and such rows begin no attachment.
 
+## Why it is off
+
+With `reroutes_on_silence`, 45 of the 10,000 seeds from 131000000 break a promise, against 28 before this design. The first 1,500 had shown 1 against 2.
+Nearly all new failures contain a reroute. By clause, they are 10 of `resume_keyframe` (no keyframe follows the reroute or the return), 7 of `failover_cause`
+(most beside a restart of an end) and 5 of `true_reason`. They are not traced. Seed 131004734 is the worst: a session never resumes after a kill.
+In seed 400095 a session is rerouted after its last frame, so no send row shows the move to the checker.
+
 ## Not built
 
 A ledger row for each activation. The client's counters are cumulative for a connection, so a return would need a new handshake, which is work that a stall

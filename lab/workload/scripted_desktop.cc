@@ -23,10 +23,12 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
         io_(io),
         writer_(captured_writer),
         observers_(std::move(observers)),
-        last_encoded_indexes_(script.get_group().monitor_count) {}
+        last_encoded_indexes_(script.get_group().monitor_count),
+        reroutes_on_silence_(script.get_group().reroutes_on_silence) {}
 
  private:
   Endpoint& create_session(EndpointConfig config, Timestamp protocol_time) override {
+    config.reroutes_on_silence = reroutes_on_silence_;
     if (observers_.has_observers()) {
       ObserverOptions options = observers_.create_options(
           [this](Timestamp time) { return convert_protocol_time(time); }, [this] { return get_scenario_time(); });
@@ -129,6 +131,7 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
   TableWriter<CapturedRow>& writer_;
   ObserverRecorder observers_;
   std::vector<FrameIndex> last_encoded_indexes_;  // By monitor.
+  bool reroutes_on_silence_;
   std::unique_ptr<DesktopSession> desktop_;
 };
 

@@ -15,7 +15,6 @@ STALL_WINDOW_S = 2
 MAX_TOTAL_WAIT_S = 180
 # A frame can miss its deadline, or a gateway can degrade, after this stall time within STALL_WINDOW_S.
 MIN_DISRUPTIVE_STALL_S = 0.1
-MIN_REROUTING_STALL_S = 0.04
 # Gateways and desktops remember such a stall for this long.
 RECOVERY_S = 10
 STALL_INDEPENDENT_CAUSES = {"drain", "client_changed"}
@@ -74,8 +73,7 @@ class HostStallMonitor:
         for cause, activation_time in activations:
             if cause not in expected_causes:
                 assert cause not in STALL_INDEPENDENT_CAUSES, activations
-                min_stall_s = MIN_REROUTING_STALL_S if cause.startswith("reroute") else MIN_DISRUPTIVE_STALL_S
-                assert self.measure_worst_window(self.start_time, activation_time) >= min_stall_s, cause
+                assert self.measure_worst_window(self.start_time, activation_time) >= MIN_DISRUPTIVE_STALL_S, cause
 
     def skip_after_stall(self, reason, start_time=None, end_time=None):
         stall_s = self.measure_worst_window(start_time or self.start_time, end_time or time.monotonic())

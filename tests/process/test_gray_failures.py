@@ -189,19 +189,13 @@ def test_stalling_gateway_process_reports_itself_degraded_and_recovers(fleet, op
         time.sleep(0.15)
         stalling.process.send_signal(signal.SIGCONT)
         time.sleep(0.15)
-        has_moved = not session.desktop.activation_causes[-1].startswith("reroute")
-        return (
-            has_moved
-            and session.desktop.gateway_id != stalling.gateway_id
-            and stalling.get_status()["state"] == "degraded"
-        )
+        return session.desktop.gateway_id != stalling.gateway_id and stalling.get_status()["state"] == "degraded"
 
     wait_until_on_quiet_host(stall_gateway)
     assert stalling.get_status()["degradation_cause"] == "process_stalls"
     session.wait_for_frames()
-    moves = [item for item in session.desktop.activations if not item[0].startswith("reroute")]
-    causes, expected_causes = [cause for cause, _ in moves], ["session_start", "gateway_degraded"]
-    host_stalls.assert_moves_follow_stalls(moves, expected_causes)
+    causes, expected_causes = list(session.desktop.activation_causes), ["session_start", "gateway_degraded"]
+    host_stalls.assert_moves_follow_stalls(session.desktop.activations, expected_causes)
     move_end_time = time.monotonic()
 
     placements = []

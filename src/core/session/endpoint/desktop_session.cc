@@ -45,7 +45,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
         epochs_(connections_, handovers_, *this, get_instance_id(),
                 config.next_frame_index > 0 && !config.token.claims.observer ? MoveCause::desktop_restarted
                                                                              : MoveCause::session_start,
-                now) {}
+                config.reroutes_on_silence, now) {}
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
     set_ingest_time(now);

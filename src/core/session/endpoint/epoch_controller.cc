@@ -30,7 +30,8 @@ constexpr Duration kRepeatedReportTimeout = 3s;
 }  // namespace
 
 EpochController::EpochController(ConnectionSet<DesktopSideConnection>& connections, HandoverQueue& handovers,
-                                 Observer& observer, std::uint64_t instance_id, MoveCause start_cause, Timestamp now)
+                                 Observer& observer, std::uint64_t instance_id, MoveCause start_cause,
+                                 bool reroutes_on_silence, Timestamp now)
     : connections_(connections),
       handovers_(handovers),
       observer_(observer),
@@ -38,7 +39,8 @@ EpochController::EpochController(ConnectionSet<DesktopSideConnection>& connectio
       creation_time_(now),
       placement_(connections, instance_id),
       move_cause_(start_cause),
-      trigger_(connections) {}
+      trigger_(connections),
+      reroutes_on_silence_(reroutes_on_silence) {}
 
 void EpochController::handle_gateway_message(DesktopSideConnection& connection, const GatewayToDesktop& message,
                                              Timestamp now) {
@@ -449,7 +451,7 @@ bool EpochController::continue_after_reset(Timestamp now) {
 }
 
 void EpochController::poll_reroute(Timestamp now) {
-  if (primary_ == nullptr) return;
+  if (primary_ == nullptr || !reroutes_on_silence_) return;
   if (!suspended_) {
     const bool may_reroute = previous_primary_ == nullptr && primary_->is_epoch_confirmed() && can_continue_epoch();
     if (!may_reroute) trigger_.reset_suspicion();
@@ -495,6 +497,7 @@ void EpochController::close_previous_primary(Timestamp now) {
 Timestamp EpochController::get_next_timeout() const {
   if (primary_ == nullptr || disconnect_deadline_) return kNever;
   if (previous_primary_ != nullptr) return previous_close_time_;
+  if (!reroutes_on_silence_) return kNever;
   return suspended_ ? suspended_->get_next_timeout() : trigger_.get_next_timeout(*primary_);
 }
 

@@ -35,7 +35,7 @@ class EpochController {
   };
 
   EpochController(ConnectionSet<DesktopSideConnection>& connections, HandoverQueue& handovers, Observer& observer,
-                  std::uint64_t instance_id, MoveCause start_cause, Timestamp now);
+                  std::uint64_t instance_id, MoveCause start_cause, bool reroutes_on_silence, Timestamp now);
 
   /// Ignores the messages that do not concern the choice of a gateway or the ledger.
   void handle_gateway_message(DesktopSideConnection& connection, const GatewayToDesktop& message, Timestamp now);
@@ -136,6 +136,7 @@ class EpochController {
   std::optional<Timestamp> disconnect_deadline_;
   std::optional<PendingMove> pending_move_;
   RerouteTrigger trigger_;
+  bool reroutes_on_silence_;
   std::optional<SuspendedPrimary> suspended_;          // During a reroute.
   DesktopSideConnection* previous_primary_ = nullptr;  // Of a move, while it finishes its frames.
   Timestamp previous_close_time_;

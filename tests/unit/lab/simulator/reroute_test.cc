@@ -23,7 +23,7 @@ class RerouteTest : public testing::Test {
                        int gateway_count = 2) {
     run_.emplace(
         fmt::format("duration_s = 7\ncluster.gateway_count = {}\nevents = [{}]\n[[groups]]\nname = 'users'\n"
-                    "session_count = {}\ngateway = 0\ntrace = 'traces/{}.csv'\n{}",
+                    "reroutes_on_silence = true\nsession_count = {}\ngateway = 0\ntrace = 'traces/{}.csv'\n{}",
                     gateway_count, events, kReroutedSessionCount, trace, group_keys));
     EXPECT_THAT(run_->get_failures(), IsEmpty());
   }

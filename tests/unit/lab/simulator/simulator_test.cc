@@ -108,11 +108,11 @@ struct ActionCase {
 
 constexpr auto kActionCases = std::to_array<ActionCase>({
     {"none", "", 0ms, 100ms, 0},
-    {"short_pause", R"({ at_s = 2, action = "pause_gateway", gateway = 0, duration_s = 0.3 })", 45ms, 250ms, 0},
-    {"long_pause", R"({ at_s = 2, action = "pause_gateway", gateway = 0, duration_s = 60 })", 45ms, 250ms, 1},
+    {"short_pause", R"({ at_s = 2, action = "pause_gateway", gateway = 0, duration_s = 0.3 })", 280ms, 600ms, 0},
+    {"long_pause", R"({ at_s = 2, action = "pause_gateway", gateway = 0, duration_s = 60 })", 500ms, 2s, 1},
     {"kill", R"({ at_s = 2, action = "kill_gateway", gateway = 0 })", 30ms, 500ms, 1},
-    {"silent_kill", R"({ at_s = 2, action = "kill_gateway", gateway = 0, silent = true })", 45ms, 250ms, 1},
-    {"partition", R"({ at_s = 2, action = "partition", gateway = 0, side = "desktops", duration_s = 2 })", 45ms, 250ms,
+    {"silent_kill", R"({ at_s = 2, action = "kill_gateway", gateway = 0, silent = true })", 500ms, 2s, 1},
+    {"partition", R"({ at_s = 2, action = "partition", gateway = 0, side = "desktops", duration_s = 2 })", 500ms, 2s,
      1},
     {"rolling_restart", R"(
       { at_s = 1, action = "drain_gateway", gateway = 0 },
