@@ -270,8 +270,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     }
     // The final record follows only after the close timeout, which the session may not outlast.
     if (primary_ != nullptr) handovers_.add_record(update_record(*primary_, now));
-    const bool is_continued =
-        echo.continuation && is_sender_confirmed_ && connection.get_desktop_id() == get_cipher().get_selected_id();
+    // The echo can overtake the key share, which takes the stream. The frames of any other desktop would not open.
+    const bool is_same_desktop = connection.get_desktop_id()
+                                     ? connection.get_desktop_id() == get_cipher().get_selected_id()
+                                     : echo.epoch == epoch_ + 1;
+    const bool is_continued = echo.continuation && is_sender_confirmed_ && is_same_desktop;
     if (is_continued) sequencer_.continue_epoch(*echo.continuation, now);
     if (previous_primary_ != &connection) release_previous_primary();
     previous_primary_ = std::exchange(primary_, &connection);
