@@ -29,6 +29,7 @@ GRAY_RESUME_LIMIT_NS = 3 * SECOND
 MAX_PICTURE_AGE_NS = 2 * SECOND
 FIRST_PICTURE_LIMIT_NS = 5 * SECOND
 # The causes of a move from a gateway that stalls.
+PLANNED_CAUSES = ("drain", "overload", "rebalance", "count")
 STALL_CAUSES = ["gateway_degraded", "gateway_silent", "client_report"]
 # The events of which one must precede a loss with that reason. No workload gives cause for the reasons that have none.
 REASON_EVENTS = {
@@ -89,9 +90,17 @@ def check_deadlines(run: Run) -> Iterator[Finding]:
     cases = last_sends.reset_index(name="end_ns").merge(run.captured).rename(columns={"capture_ns": "begin_ns"})
     yield run.judge_durations("2 send_deadline", cases, DEADLINE_NS)
     # This also fails if a change of the datagram format hides fragments from `send_deadline`.
-    cases = run.shown.join(
-        run.tables["wire"].groupby([*FRAME_KEY, "gateway"]).wire_bytes.sum(), on=[*FRAME_KEY, "gateway"]
+    sizes = run.tables["wire"].groupby([*FRAME_KEY, "gateway"]).wire_bytes.sum()
+    cases = run.shown.join(sizes, on=[*FRAME_KEY, "gateway"])
+    # A frame's `gateway` is the primary when it was shown. After a move, the previous one finishes earlier frames.
+    previous_gateways = cases.groupby("session_id").gateway.shift()
+    is_change = previous_gateways.notna() & (previous_gateways != cases.gateway)
+    change = cases[["session_id"]].assign(
+        gateway=previous_gateways.where(is_change), change_ns=cases.time_ns.where(is_change)
     )
+    change = change.groupby("session_id").ffill().fillna(-1).astype("int64")
+    previous_sizes = cases[FRAME_KEY].assign(gateway=change.gateway).join(sizes, on=[*FRAME_KEY, "gateway"]).wire_bytes
+    cases["wire_bytes"] = np.fmax(cases.wire_bytes, previous_sizes.where(cases.capture_ns < change.change_ns))
     cases = cases[~cases.session_id.map(run.sessions.address).isin(run.tables["tunnels"].address)]
     yield judge_cases("2 shown_was_sent", cases, cases.wire_bytes > cases.size_bytes)
     cases = run.shown.rename(columns={"capture_ns": "begin_ns", "time_ns": "end_ns"}).dropna(subset="begin_ns")
@@ -120,11 +129,31 @@ def list_resumptions(run: Run) -> Iterator[pd.DataFrame]:
         yield list_affected_sessions(run, fault).join(keyframes.groupby("session_id").time_ns.min().rename("end_ns"))
 
 
+def has_required_keyframe(run: Run, first: Any) -> bool:
+    """`first` is the first frame that a session decoded with a new primary. Frames may continue until that gateway's
+    keyframe, which only a drain or a balancing move that lost no frame does without."""
+    if first.keyframe == 1:
+        return True
+    frames = run.frames[run.frames.session_id == first.session_id]
+    earlier = frames[(frames.time_ns <= first.time_ns) & (frames.frame_index < first.frame_index)]
+    if not (earlier.size_bytes > 0).any():
+        return False
+    states = run.tables["states"].query(
+        f"role == 'desktop' and session_id == {first.session_id} and state == {STATE_ACTIVE}"
+        f" and gateway == {first.gateway} and time_ns <= {first.time_ns}"
+    )
+    if states.cause.tail(1).isin(PLANNED_CAUSES).any() and earlier.outcome.iloc[-1] == "shown":
+        return True
+    later = frames[frames.time_ns.between(first.time_ns, first.time_ns + RESUME_LIMIT_NS)]
+    return bool(((later.outcome == "shown") & (later.keyframe == 1) & (later.gateway == first.gateway)).any())
+
+
 def check_resumption(run: Run) -> Iterator[Finding]:
     for cases in list_resumptions(run):
         yield run.judge_durations("5 resume_time", cases, cases.limit_ns)
     cases = run.decoded[run.decoded.groupby("session_id").gateway.diff() != 0]
-    yield judge_cases("5 resume_keyframe", cases, cases.keyframe == 1)
+    is_valid = pd.Series([has_required_keyframe(run, case) for case in cases.itertuples()], cases.index, dtype=bool)
+    yield judge_cases("5 resume_keyframe", cases, is_valid)
     cases = run.frames.query("keyframe_captured == 1")
     yield judge_cases("5 keyframe_size", cases, cases.outcome != "keyframe_too_large")
 
