@@ -9,12 +9,15 @@ namespace {
 
 /// Half a second at 30 frames per second.
 constexpr std::size_t kMaxQueuedCameraFrames = 15;
+/// A reader that opens a FIFO just as another closes it joins the stream unnoticed, and can start only at a keyframe.
+constexpr int kFifoKeyframeInterval = 60;
 constexpr Duration kCameraWriteTimeout = 20ms;
 
 }  // namespace
 
 CameraOutput::CameraOutput(std::string path) : path_(std::move(path)) {
   if (std::error_code error; std::filesystem::is_fifo(path_, error)) {
+    is_fifo_ = true;
     thread_ = std::jthread([this](const std::stop_token& stop_token) { serve_fifo(stop_token); });
     return;
   }
@@ -35,7 +38,8 @@ bool CameraOutput::queue_frame(ByteView payload, bool is_keyframe) {
   if (needs_keyframe_) return frames_.empty();
   frames_.emplace_back(payload.begin(), payload.end());
   condition_.notify_all();
-  return false;
+  delta_frame_count_ = is_keyframe ? 0 : (delta_frame_count_ + 1) % kFifoKeyframeInterval;
+  return is_fifo_ && !is_keyframe && delta_frame_count_ == 0;
 }
 
 /// Returns at a stop request or an error.

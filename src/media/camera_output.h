@@ -27,6 +27,8 @@ class CameraOutput {
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::deque<ByteVector> frames_;
+  bool is_fifo_ = false;
+  int delta_frame_count_ = 0;  // Since the last keyframe, or the last request for one.
   bool has_reader_ = false;
   bool needs_keyframe_ = true;
   std::jthread thread_;

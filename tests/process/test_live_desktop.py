@@ -298,11 +298,17 @@ def test_each_reader_of_the_camera_fifo_decodes_the_viewers_camera(session, tmp_
     camera = session.start_process(*source.split(), stdout=subprocess.PIPE)
     sender = session.start_end("desktop", "send", "--display", desktop.name, "--camera-output", fifo_path)
     viewer = session.start_end("client", "view", "--camera", "-", env=client.environment, stdin=camera.stdout)
-    for _ in range(2):
-        reader = ["-probesize", "32", "-f", "h264", "-i", fifo_path, "-frames", "1"]
+
+    def check_first_picture():
+        reader = ["-probesize", "32", "-f", "h264", "-i", fifo_path, "-frames", "1", "-max_error_rate", "1"]
         pixels = run_ffmpeg(*reader, "-f", "rawvideo", "-pix_fmt", "rgb24", "-")
         assert len(pixels) == 160 * 120 * 3
         assert list(pixels[:3]) == pytest.approx([200, 30, 30], abs=8)
+
+    check_first_picture()
+    with fifo_path.open("rb"):  # It hides the next change of the reader from the writer.
+        check_first_picture()
+        check_first_picture()
     camera.send_signal(signal.SIGSTOP)  # The viewer must not wait for the pipe.
     viewer.terminate()
     exit_codes = (sender.wait(15), viewer.wait(15))
