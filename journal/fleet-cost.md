@@ -36,6 +36,24 @@ overload some socket always is, so no heartbeat or feedback left for a second, a
 first datagram that arrived after its start. A real end has one session, so **this gain is the rig's.** With it, 30,000 logins first
 became late at about 28,000, against 15,000 to 25,000 before, on hosts that differed.
 
+## Results
+
+`fleet_faults.py` with 12,000 sessions on 40 gateways, alternately on a dedicated 32-core EPYC VM. The commits differ in more than these changes.
+
+| Figure | Before, acbcf550 | After, 9cc4dbc2 |
+| --- | --- | --- |
+| Silent deaths: last resume, s | 6.7; 9.3; 8.5 | 1.59; 1.69; 1.57 |
+| Other sessions that moved | 95; 39; 321 | 0; 0; 0 |
+| Dials a second meanwhile | 4,300 to 5,200 | 1,400 to 1,500 |
+| Pause: sessions that moved | 21; 46; 5 | 90; 9; 59 |
+| Gateways' cores from 5 s afterwards | 8.4; 7.7; 7.7 | **9.6; 9.2; 9.0** |
+| Restart: median picture, s | 8.5; 7.5; 7.6 | 4.4; 4.2; 4.1 |
+| Last picture, s; sessions over 10 s | 14.7, 12.8, 12.9; 1,707, 39, 45 | **14.3, 15.9, 13.5;** 24, 13, 8 |
+| Its dials for each session | 10.8; 9.3; 8.9 | 6.8; 6.8; 6.8 |
+
+The pause costs more after 5 s, perhaps because the standbys are replaced later. That was not traced, nor was the restart's tail.
+With 30,000 sessions, the logins passed in one run of three, on 20 cores on average. In the others about 1,600 were late, against 3,500 to 19,900 before.
+
 ## What failed
 
 | Attempt | Result |
