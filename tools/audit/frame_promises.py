@@ -28,8 +28,8 @@ RESUME_LIMIT_NS = 2 * SECOND
 GRAY_RESUME_LIMIT_NS = 3 * SECOND
 MAX_PICTURE_AGE_NS = 2 * SECOND
 FIRST_PICTURE_LIMIT_NS = 5 * SECOND
-# The causes of a move from a gateway that stalls.
 PLANNED_CAUSES = ("drain", "overload", "rebalance", "count")
+# The causes of a move from a gateway that stalls.
 STALL_CAUSES = ["gateway_degraded", "gateway_silent", "client_report"]
 # The events of which one must precede a loss with that reason. No workload gives cause for the reasons that have none.
 REASON_EVENTS = {
