@@ -59,6 +59,9 @@ Nearly all new failures contain a reroute. By clause, they are 10 of `resume_key
 (most beside a restart of an end) and 5 of `true_reason`. They are not traced. Seed 131004734 is the worst: a session never resumes after a kill.
 In seed 400095 a session is rerouted after its last frame, so no send row shows the move to the checker.
 
+With it off, five of 30,000 seeds break `resume_keyframe`. In 2000131009059 and 2000131011014 the clause applies 2 s to a cut of a gray failure, and in
+131006430 it ignores the keyframe of a restarted desktop. 2000131013531 and 2000131013561 had failed other clauses before.
+
 ## Not built
 
 A ledger row for each activation. The client's counters are cumulative for a connection, so a return would need a new handshake, which is work that a stall
