@@ -6,13 +6,13 @@
 #include <vuora/vuora.h>
 
 #include "core/transport/datagram_format.h"
-#include "gateway/data_plane.h"
+#include "gateway/data_plane/data_plane.h"
 #include "platform/io/address.h"
 #include "platform/io/process_settings.h"
 #include "platform/io/tcp_socket.h"
 #include "platform/io/udp_socket.h"
 #include "support/gateway_fakes.h"
-#include "support/raw_peer.h"
+#include "support/raw_endpoint.h"
 
 namespace vuora {
 namespace {
@@ -103,7 +103,7 @@ void run_benchmark(std::size_t worker_count) {
                gateway.get_status().counters.rejection_counts[rejection] - start_count);
   };
   const auto measure_flood = [&](std::string_view name, const DesktopToGateway& message) {
-    RawPeer desktop(config.desktop_bind_address, FakePolicy::create_token(kGoodSessionId + 1, Role::desktop));
+    RawEndpoint desktop(config.desktop_bind_address, FakePolicy::create_token(kGoodSessionId + 1, Role::desktop));
     desktop.send_messages(Hello{});
     measure_case(name, Rejection::message_rate_limit, [&] { desktop.send_messages(message, 1'000); });
   };
@@ -126,7 +126,7 @@ void run_benchmark(std::size_t worker_count) {
 
   const ByteVector payload(1'000);
   measure_flood("cursor_flood", CursorUpdate{});
-  measure_flood("audio_flood", PeerMessage{PeerChannel::audio, payload});
+  measure_flood("audio_flood", EndToEndMessage{EndToEndChannel::audio, payload});
   measure_flood("unread_replies", Activate{});
 }
 

@@ -33,7 +33,7 @@ Retention needs no agreement between gateways, but must work for a gateway that 
 saved, rate-limited clock fits. A stateless variant, which moves the cutoff at a bounded rate from the oldest record, would still
 delete a young ledger within minutes. Not covered: entries written during a backward step longer than the retention, in the first
 24 hours of a data directory.
-[bug-clock-step-at-calibration-deletes-archive.md](bug-clock-step-at-calibration-deletes-archive.md) covers them.
+[bugs/clock-step-at-calibration-deletes-archive.md](bugs/clock-step-at-calibration-deletes-archive.md) covers them.
 
 ## Old disks
 

@@ -40,7 +40,7 @@ product misses a requirement is a known issue. K numbers refer to [the known bug
 | W6 | Debt beyond 50 ms is forgiven. | No bug: the requirement is a bounded debt. It is counted, and has an alert. |
 | W7 | 10 to 56% of overhead, and a wrong estimate under jitter | The overhead is reported, and no promise limits it. The estimate is open (K15). |
 | W8 | Outside Linux, a socket overflow is inferred. | Windows has no drop counter, so a drop's cause can be wrong there. Open (K12). |
-| W9 | No outcome for the last frames of a session that stops while cut off | A client that returns [gets them](bug-offline-client-lacks-last-outcomes.md). Nothing can reach one that does not. |
+| W9 | No outcome for the last frames of a session that stops while cut off | A client that returns [gets them](bugs/offline-client-lacks-last-outcomes.md). Nothing can reach one that does not. |
 | W10 | `queue_time` leaves out a gateway's stalls; late frames behind a standing queue | `send_deadline` has no such exemption, so no frame is sent stale. The queue is open (K46). |
 | W11 | A complete late frame is decoded. | No bug: it is counted as lost and not shown, and later frames need it as their reference. |
 | W12, W13 | Exemptions and tolerances of `fair_share` | Unchanged (K57, K59) |
@@ -58,6 +58,6 @@ product misses a requirement is a known issue. K numbers refer to [the known bug
 
 | Place | Correction |
 | --- | --- |
-| `vuora-media --help` | It named a secret in the token as the default. [That design was withdrawn](bug-gateway-poses-as-end.md). |
-| docs/failover.md | Its rates of late moves for static screens differed from [100 seeds of each case](bug-static-screen-leaves-lossy-uplink-late.md). |
+| `vuora-media --help` | It named a secret in the token as the default. [That design was withdrawn](bugs/gateway-poses-as-end.md). |
+| docs/failover.md | Its rates of late moves for static screens differed from [100 seeds of each case](bugs/static-screen-leaves-lossy-uplink-late.md). |
 | docs/operations.md | `vuora drain` waits for at most `--timeout-s`. |

@@ -12,7 +12,7 @@ These came from reading the code or from single runs.
 | A URI with two loopback hosts needs TLS | Fixed | None |
 | The signal thread writes the member caches and reads the configuration | Fixed: both have other threads | None |
 | On a frozen disk, the process outlives SIGTERM | It calls `_Exit` after 28 s, but Linux ends no thread that waits for a frozen file system, even at SIGKILL. A helper process for the writes would stay instead | None |
-| Local commands fail between the renewal of the admin certificate and the restart | [Fixed](bug-renewed-certificate-stops-commands.md) | See there |
-| etcd's NOSPACE alarm and a rolling restart hide gateways | Fixed with [the unregistered peers](bug-peer-without-etcd-blocks-changes.md): in one run, each gateway listed the session and spread its revocation | None |
+| Local commands fail between the renewal of the admin certificate and the restart | [Fixed](bugs/renewed-certificate-stops-commands.md) | See there |
+| etcd's NOSPACE alarm and a rolling restart hide gateways | Fixed with [the unregistered peers](bugs/peer-without-etcd-blocks-changes.md): in one run, each gateway listed the session and spread its revocation | None |
 | 180 concurrent `end` requests get 503 | Did not repeat: 500 of 500 got 200 | None |
 | `/v1/members` lacks a peer for 0.6 s after an 8 s pause of etcd | No bug, by reading: its lease ended, and status, lists and changes still include it | None |

@@ -8,7 +8,7 @@ These results come from reading the code, not from runs.
 | `bottleneck` skips `none`; the scrape interval; the exemption for jitter and downloads | The docs state each. |
 | A kept seed's scenario need not repeat its failure | Documented: only `search` applies host faults. |
 | `check` cannot write `summary.json` on a full disk | It needs that space, so the error is right. |
-| Installed pages link to the source tree and the journal | [Fixed](bug-installed-documents-have-broken-links.md). |
+| Installed pages link to the source tree and the journal | [Fixed](bugs/installed-documents-have-broken-links.md). |
 | `docs/storm-delay.svg` differs from a new plot | It came from an earlier build, and was plotted again on commit ca1c123. |
 | `VuoraDebtForgiven` may fire with no backlogged session | Not examined. |
 | A relay that did not exit; collapsed runs of `thousand_gateways.toml` | Not reproduced. The runs needed 32 cores, and their records were not kept, so the 52 `ledger_delivery` failures stay unexplained. [many-machines.md](many-machines.md) has the likely causes. |

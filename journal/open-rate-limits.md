@@ -6,7 +6,7 @@ Unless a row names another test, its expected failure is in `KnownLimitsTest`. T
 | --- | --- | --- |
 | K15, `link_mbps` under jitter | A light flow's estimate is 36 Mbps on a link of 200 | Its trains are shorter than the jitter of 10 ms. A train that measures the link would need hundreds of kilobytes of padding. No new attempt was made. |
 | A light flow's burst after its jittery link fell | `KnownRateLimitsTest.KnownBugLightFlowBurstsLongAfterItsJitteryLinkFell`: up to 70 ms in 3 of 8 seeds, and 740 ms in an independent test's real run | By reading, jitter hides the fall, and the next verification train has the old rate's size and pace. No fix was tried. |
-| A proxy with Nagle's algorithm | `KnownRateLimitsTest.KnownBugProxyWithNaglesAlgorithmLowersEstimate` | See [its entry](bug-proxy-delay-lowers-estimate.md). |
+| A proxy with Nagle's algorithm | `KnownRateLimitsTest.KnownBugProxyWithNaglesAlgorithmLowersEstimate` | See [its entry](bugs/proxy-delay-lowers-estimate.md). |
 | K20 and K38, shares on a gateway that lacks CPU time | `scripts/benchmark core_limits`. Simulated, 16 workers on one core miss a share by 24%. | The same load keeps the shares within 6% if the uplink limits it to the same rate instead. The collapse of K20 has no test. [cpu-batching.md](cpu-batching.md) has the attempts. |
 | K40, shares in a storm | A flow that repeats keyframes of 300 KB gets 19% less than its share of 7.7 Mbps | Each keyframe expires partly sent, as in K52. Whether the 14 random storms had this cause is not known. No fix was tried. |
 | K47, a download in a 300 ms buffer | A freeze of 11.7 s | While a FIFO queue exceeds 250 ms, every frame is late whatever its size, and promise 2 forbids showing it. The flow could end that only by [overflowing the queue on purpose](repeated-recovery.md). |

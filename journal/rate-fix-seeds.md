@@ -27,7 +27,7 @@ and these counts do not settle whether the rise is more than that.
 Three freezes were compared with their earlier runs: 2000097010402, 2000097015341 and 2000097017412. Each session starts
 behind a download and has a reliable channel. Two of them also repeated keyframes before the fixes, but came out of it.
 In 2000097010402, the peak rate falls to 0.35 Mbps on a link of 7.7. A keyframe of 3 KB then takes 90 ms, arrives 225 ms
-after its capture and is judged late, and the next is granted 200 ms later. [That is fixed](bug-start-behind-download-freezes-picture.md).
+after its capture and is judged late, and the next is granted 200 ms later. [That is fixed](bugs/start-behind-download-freezes-picture.md).
 The other seeds were not traced.
 
 Seed 4020810, a known failure, passes since these fixes. Its cause was not addressed.
@@ -71,7 +71,7 @@ On seeds that no fix had seen, 19 of 10,000 from 53,000,000 and 132 of 20,000 fr
 | A cancelled bucket test was not repeated. | It is, unless the peak rate has fallen. | 2000097005678 |
 | The first congestion loss only shortened the bursts, even if they had one datagram. | Under 8 Mbps, it cuts the limit. | 2000097013276, 2000097013494 |
 
-These fixes and the [rise test](bug-estimate-stays-low-after-dip.md) were swept together, against a2d99be8, with the same checker.
+These fixes and the [rise test](bugs/estimate-stays-low-after-dip.md) were swept together, against a2d99be8, with the same checker.
 The second build also had some fixes of the endpoints and the ledger. Later ones were in neither.
 
 | Seeds | Failed before | Failed after | Now pass | Now fail |
@@ -90,6 +90,6 @@ or a static screen, and shares of unresponsive flows after a stall.
 ## The fixes of the endpoints, and the second probing
 
 Commit 731e3ce fails 21 and 88 of the same seeds. 97007387 and 2000097013977 now pass. 97003289 (`fair_share`) and 2000097005814
-(`pacing_rate`) now fail, also without the [second probing](bug-false-shaper-freezes-fixed-keyframes.md), and were not traced.
+(`pacing_rate`) now fail, also without the [second probing](bugs/false-shaper-freezes-fixed-keyframes.md), and were not traced.
 [The simulator's page](../docs/simulator.md#failing-seeds) has its results on unseen seeds. Each of those that breaks `failover_cause`,
 `picture_age` or `session_start` also fails on fe5b467.

@@ -22,7 +22,7 @@ involuntary context switches tells that from a stop of the whole process, after 
 Under TSan on a VM, the test then passed 15 of 15 runs on 8, 4 and 2 cores, with at least 360 frames in every light session.
 Before, one worker's sessions showed none in 6 of 6 runs on a loaded machine.
 
-A thread that waits for its core outside the workers is [detected separately](bug-late-waking-thread-keeps-workers.md).
+A thread that waits for its core outside the workers is [detected separately](bugs/late-waking-thread-keeps-workers.md).
 
 ## What failed
 

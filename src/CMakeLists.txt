@@ -6,7 +6,12 @@ vuora_add_library(core/protocol vuora_core_base OpenSSL::Crypto bulk_aead)
 vuora_add_library(core/repair vuora_core_protocol PkgConfig::isal)
 vuora_add_library(core/congestion vuora_core_protocol)
 vuora_add_library(core/transport vuora_core_repair vuora_core_congestion)
-vuora_add_library(core/session/endpoint vuora_core_transport)
+vuora_add_library(core/session/endpoint/common vuora_core_transport)
+vuora_add_library(core/session/endpoint/client vuora_core_session_endpoint_common)
+vuora_add_library(core/session/endpoint/desktop vuora_core_session_endpoint_common)
+add_library(vuora_core_session_endpoint INTERFACE)
+target_link_libraries(vuora_core_session_endpoint INTERFACE vuora_core_session_endpoint_client
+                      vuora_core_session_endpoint_desktop)
 vuora_add_library(platform/io vuora_core_protocol OpenSSL::SSL)
 if(WIN32)
   # The other files serve only the gateway and Linux's fast path.
@@ -33,11 +38,14 @@ vuora_add_library(platform/http vuora_platform_io nlohmann_json::nlohmann_json P
 vuora_add_library(platform/websocket vuora_platform_http)
 vuora_add_library(platform/quic vuora_platform_io ngtcp2)
 vuora_add_library(gateway/webtransport vuora_core_session_gateway vuora_platform_quic)
+vuora_add_library(gateway/data_plane vuora_gateway_webtransport vuora_platform_websocket vuora_platform_text)
 vuora_add_library(gateway/archive vuora_core_ledger vuora_platform_text spdlog::spdlog SQLite::SQLite3 PkgConfig::libpq)
 vuora_add_library(gateway/directory vuora_platform_http vuora_platform_text spdlog::spdlog)
-vuora_add_library(gateway/admin vuora_core_policy vuora_core_session_gateway vuora_gateway_directory vuora_gateway_archive
-                  PkgConfig::prometheus)
-vuora_add_library(gateway vuora_gateway_admin vuora_gateway_webtransport vuora_platform_websocket)
+vuora_add_library(gateway/access vuora_core_policy vuora_platform_text)
+vuora_add_library(gateway/peers vuora_gateway_access vuora_core_session_gateway vuora_gateway_directory vuora_gateway_archive)
+vuora_add_library(gateway/policy vuora_gateway_peers)
+vuora_add_library(gateway/admin vuora_gateway_policy PkgConfig::prometheus)
+vuora_add_library(gateway vuora_gateway_admin vuora_gateway_data_plane)
 
 # The programs.
 file(GLOB command_sources CONFIGURE_DEPENDS cli/*_command*.cc)
@@ -49,4 +57,4 @@ vuora_add_library(media/clip vuora_core_base)
 add_subdirectory(media)
 
 # The C library's tcp_info lacks fields of the kernel's, and the two headers conflict.
-set_source_files_properties(gateway/tcp_statistics.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+set_source_files_properties(gateway/data_plane/tcp_statistics.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

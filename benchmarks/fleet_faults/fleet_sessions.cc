@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "core/base/invariant.h"
-#include "core/session/endpoint/client_session.h"
-#include "core/session/endpoint/desktop_session.h"
+#include "core/session/endpoint/client/client_session.h"
+#include "core/session/endpoint/desktop/desktop_session.h"
 #include "endpoint/endpoint_loop.h"
 #include "platform/io/clock.h"
 #include "platform/io/key_file.h"

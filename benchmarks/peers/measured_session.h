@@ -3,7 +3,7 @@
 #include <deque>
 #include <functional>
 
-#include "core/session/endpoint/desktop_session.h"
+#include "core/session/endpoint/desktop/desktop_session.h"
 #include "lab/check/distribution.h"
 #include "lab/workload/trace_encoder.h"
 

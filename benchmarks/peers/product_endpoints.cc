@@ -2,7 +2,7 @@
 #include <future>
 #include <thread>
 
-#include "core/session/endpoint/client_session.h"
+#include "core/session/endpoint/client/client_session.h"
 #include "endpoint/endpoint_loop.h"
 #include "endpoints.h"
 #include "platform/io/address.h"

@@ -2,7 +2,7 @@
 
 #include <variant>
 
-#include "core/session/endpoint/endpoint.h"
+#include "core/session/endpoint/common/endpoint.h"
 #include "lab/link/packet.h"
 
 namespace vuora {

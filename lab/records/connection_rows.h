@@ -2,7 +2,7 @@
 
 // What the two ends of a session record of their search for gateways.
 
-#include "core/session/endpoint/endpoint_observer.h"
+#include "core/session/endpoint/common/endpoint_observer.h"
 #include "lab/records/rows.h"
 
 namespace vuora {

@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "gateway/data_plane.h"
+#include "gateway/data_plane/data_plane.h"
 #include "platform/io/address.h"
 #include "platform/text/text_file.h"
 

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "core/base/error.h"
-#include "core/session/endpoint/record_store.h"
+#include "core/session/endpoint/common/record_store.h"
 #include "endpoint/endpoint_loop.h"
 #include "lab/direct/direct_network.h"
 #include "lab/records/run_directory.h"

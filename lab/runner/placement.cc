@@ -5,7 +5,7 @@
 #include <map>
 #include <numeric>
 
-#include "core/session/endpoint/gateway_ranking.h"
+#include "core/session/endpoint/common/gateway_ranking.h"
 
 namespace vuora {
 namespace {

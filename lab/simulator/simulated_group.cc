@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "core/session/endpoint/record_store.h"
+#include "core/session/endpoint/common/record_store.h"
 #include "platform/io/file.h"
 
 namespace vuora {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/session/endpoint/reliable_channels.h"
+#include "core/session/endpoint/common/reliable_channels.h"
 #include "lab/workload/frame_source.h"
 #include "lab/workload/session_script.h"
 

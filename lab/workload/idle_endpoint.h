@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/session/endpoint/endpoint.h"
+#include "core/session/endpoint/common/endpoint.h"
 
 namespace vuora {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/session/endpoint/observed_desktop.h"
+#include "core/session/endpoint/desktop/observed_desktop.h"
 #include "lab/workload/session_script.h"
 
 namespace vuora {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "core/session/endpoint/client_session.h"
+#include "core/session/endpoint/client/client_session.h"
 #include "lab/workload/session_script.h"
 
 namespace vuora {

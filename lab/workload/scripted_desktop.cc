@@ -1,7 +1,7 @@
 #include "lab/workload/scripted_desktop.h"
 
 #include "core/protocol/monitors.h"
-#include "core/session/endpoint/desktop_session.h"
+#include "core/session/endpoint/desktop/desktop_session.h"
 #include "lab/workload/hashing.h"
 #include "lab/workload/scripted_endpoint.h"
 

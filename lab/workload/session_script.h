@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/session/endpoint/endpoint_observer.h"
+#include "core/session/endpoint/common/endpoint_observer.h"
 #include "lab/records/connection_rows.h"
 #include "lab/records/table_writer.h"
 #include "lab/workload/protocol_clock.h"

@@ -4,7 +4,7 @@
 
 #include "core/base/buffer_pool.h"
 #include "core/protocol/messages.h"
-#include "core/session/endpoint/endpoint.h"
+#include "core/session/endpoint/common/endpoint.h"
 #include "lab/scenario/scenario.h"
 
 namespace vuora {

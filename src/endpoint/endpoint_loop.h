@@ -4,7 +4,7 @@
 #include <map>
 
 #include "core/base/buffer_pool.h"
-#include "core/session/endpoint/endpoint.h"
+#include "core/session/endpoint/common/endpoint.h"
 #include "endpoint/http_proxy.h"
 #include "platform/io/host_resolver.h"
 

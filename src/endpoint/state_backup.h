@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "core/session/endpoint/record_store.h"
+#include "core/session/endpoint/common/record_store.h"
 
 namespace vuora {
 

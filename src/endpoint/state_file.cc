@@ -7,7 +7,7 @@
 #include <set>
 
 #include "core/base/error.h"
-#include "core/session/endpoint/record_store.h"
+#include "core/session/endpoint/common/record_store.h"
 #include "platform/io/os.h"
 
 namespace vuora {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "core/session/endpoint/endpoint_observer.h"
+#include "core/session/endpoint/common/endpoint_observer.h"
 
 // The file behind an endpoint's RecordStore.
 

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <thread>
 
-#include "core/session/endpoint/frame_position_store.h"
-#include "core/session/endpoint/record_store.h"
+#include "core/session/endpoint/common/record_store.h"
+#include "core/session/endpoint/desktop/frame_position_store.h"
 #include "endpoint/state_backup.h"
 #include "endpoint/state_file.h"
 #include "platform/io/clock.h"

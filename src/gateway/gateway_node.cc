@@ -117,10 +117,10 @@ void GatewayNode::poll_directory() {
   const bool is_connected = directory_->is_connected();
   directory_->poll_members(std::bind_front(&GatewayNode::set_members, this));
   if (!policy_.is_synchronized()) {
-    fleet_.set_policy_holders(directory_->get_policy_holders());
+    fleet_.set_policy_replica_ids(directory_->get_policy_replica_ids());
   } else {
-    directory_->set_policy_holders(policy_.get_table().count_entries() > 0 ? policy_service_->get_member_ids()
-                                                                           : std::set<GatewayId>{});
+    directory_->set_policy_replica_ids(policy_.get_table().count_entries() > 0 ? policy_service_->get_member_ids()
+                                                                               : std::set<GatewayId>{});
   }
   fleet_.set_current(is_connected);
   ledger_peers_->set_directory_connected(is_connected);

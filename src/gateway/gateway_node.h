@@ -1,17 +1,17 @@
 #pragma once
 
-#include "gateway/admin/drain_destinations.h"
 #include "gateway/admin/session_control.h"
 #include "gateway/admin/status_service.h"
-#include "gateway/admin/unregistered_peer_monitor.h"
 #include "gateway/archive/ledger_service.h"
-#include "gateway/data_plane.h"
+#include "gateway/data_plane/data_plane.h"
 #include "gateway/directory/etcd_directory.h"
 #include "gateway/ledger_peer_list.h"
-#include "gateway/ledger_pusher.h"
-#include "gateway/load_gossip.h"
-#include "gateway/mirror_sender.h"
-#include "gateway/run_announcer.h"
+#include "gateway/peers/drain_destinations.h"
+#include "gateway/peers/ledger_pusher.h"
+#include "gateway/peers/load_gossip.h"
+#include "gateway/peers/mirror_sender.h"
+#include "gateway/peers/run_announcer.h"
+#include "gateway/peers/unregistered_peer_monitor.h"
 
 namespace vuora {
 

@@ -5,7 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include "gateway/admin/json_table.h"
+#include "platform/text/json_table.h"
 
 namespace vuora {
 namespace {

@@ -1,9 +1,9 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "core/protocol/codec.h"
-#include "core/session/endpoint/audio_receiver.h"
-#include "core/session/endpoint/audio_sender.h"
-#include "core/session/endpoint/cursor_shapes.h"
+#include "core/session/endpoint/common/audio_receiver.h"
+#include "core/session/endpoint/common/audio_sender.h"
+#include "core/session/endpoint/common/cursor_shapes.h"
 #include "targets.h"
 
 namespace vuora {

@@ -74,7 +74,7 @@ void fuzz_fleet_member(ByteView input) {
                  "a member changed in a round trip");
 }
 
-void fuzz_policy_holders(ByteView input) {
+void fuzz_policy_replica_ids(ByteView input) {
   std::set<GatewayId> ids;
   if (!try_call([&] { ids = parse_gateway_ids(view_as_text(input)); })) return;
   for (const GatewayId id : ids) {

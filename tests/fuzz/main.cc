@@ -29,7 +29,7 @@ auto select_target() {
                                                                {"archive_block", fuzz_archive_block},
                                                                {"etcd_response", fuzz_etcd_response},
                                                                {"fleet_member", fuzz_fleet_member},
-                                                               {"policy_holders", fuzz_policy_holders},
+                                                               {"policy_holders", fuzz_policy_replica_ids},
                                                                {"clip", fuzz_clip},
                                                                {"media_messages", fuzz_media_messages},
                                                                {"trace", fuzz_trace},

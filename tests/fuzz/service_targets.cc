@@ -2,9 +2,9 @@
 
 #include "core/policy/access_rules.h"
 #include "core/protocol/codec.h"
-#include "gateway/admin/peer_channel.h"
 #include "gateway/admin/request_fields.h"
 #include "gateway/gateway_config.h"
+#include "gateway/peers/peer_channel.h"
 #include "target_support.h"
 #include "targets.h"
 

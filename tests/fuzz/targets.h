@@ -26,7 +26,7 @@ void fuzz_archive_record(ByteView input);
 void fuzz_archive_block(ByteView input);
 void fuzz_etcd_response(ByteView input);
 void fuzz_fleet_member(ByteView input);
-void fuzz_policy_holders(ByteView input);
+void fuzz_policy_replica_ids(ByteView input);
 void fuzz_clip(ByteView input);
 void fuzz_media_messages(ByteView input);
 void fuzz_trace(ByteView input);

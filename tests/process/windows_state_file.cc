@@ -11,7 +11,7 @@
 #include <iostream>
 #include <thread>
 
-#include "core/session/endpoint/frame_position_store.h"
+#include "core/session/endpoint/desktop/frame_position_store.h"
 #include "endpoint/state_file.h"
 #include "endpoint/state_file_writer.h"
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/base/buffer_pool.h"
-#include "core/session/endpoint/endpoint.h"
+#include "core/session/endpoint/common/endpoint.h"
 #include "js_values.h"
 
 namespace vuora {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/session/endpoint/client_session.h"
+#include "core/session/endpoint/client/client_session.h"
 #include "js_values.h"
 
 namespace vuora {

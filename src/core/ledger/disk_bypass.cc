@@ -3,8 +3,8 @@
 namespace vuora {
 namespace {
 
-/// One segment id serves the uploads of a minute. It lies this far in the future, and the Replicator restores only
-/// segments of the past, so it cannot delete a watermark that an upload is still extending.
+/// One segment id serves the uploads of a minute. It lies this far in the future, and the ArchiveSynchronizer restores
+/// only segments of the past, so it cannot delete a watermark that an upload is still extending.
 constexpr Duration kSegmentIdLead = 3min;
 /// How often a gateway without a disk checks that the archive still has its entries.
 constexpr Duration kVerificationInterval = 20s;

@@ -8,8 +8,8 @@ namespace vuora {
 
 /// Uploads the backlog directly while the disk is slow or failing. It never uses the disk.
 ///
-/// Each upload commits a watermark for a segment that does not exist, so the Replicator later downloads the entries
-/// into the log, also if the backlog dropped them or the process crashed.
+/// Each upload commits a watermark for a segment that does not exist, so the ArchiveSynchronizer later downloads the
+/// entries into the log, also if the backlog dropped them or the process crashed.
 class DiskBypass {
  public:
   DiskBypass(GatewayId gateway_id, EntryBacklog& backlog, HistoryLog& history, ArchiveConnector connect_archive)

@@ -1,8 +1,8 @@
 #include "core/ledger/ledger.h"
 
+#include "core/ledger/archive_synchronizer.h"
 #include "core/ledger/disk_bypass.h"
 #include "core/ledger/log_writer.h"
-#include "core/ledger/replicator.h"
 #include "core/ledger/slot_collector.h"
 #include "core/ledger/urgent_uploader.h"
 
@@ -37,7 +37,7 @@ struct Ledger::Components {
         writer(storage, history, backlog),
         bypass(config.gateway_id, backlog, history, connect_archive),
         urgent_uploader(config, collector, connect_archive),
-        replicator(config, storage, history, std::move(connect_archive), now.monotonic) {}
+        synchronizer(config, storage, history, std::move(connect_archive), now.monotonic) {}
 
   void queue_orphaned_entries(Duration timeout, Timestamp now) {
     backlog.append_batch(BatchKind::handover, mirror.take_orphaned_entries(timeout, now), now);
@@ -52,7 +52,7 @@ struct Ledger::Components {
   LogWriter writer;
   DiskBypass bypass;
   UrgentUploader urgent_uploader;
-  Replicator replicator;
+  ArchiveSynchronizer synchronizer;
   std::atomic<bool> has_disk_failed = false;
 };
 
@@ -106,7 +106,7 @@ Timestamp Ledger::run_task(LedgerTask task, LedgerTime now) {
                                   ? kBypassPollInterval
                                   : kBypassAge);
     case LedgerTask::replicate:
-      return std::min(components_->replicator.run_due_round(now), now.monotonic + kArchivePollInterval);
+      return std::min(components_->synchronizer.run_due_round(now), now.monotonic + kArchivePollInterval);
     case LedgerTask::urgent:
       return components_->urgent_uploader.upload_entries(now.monotonic);
   }
@@ -126,7 +126,7 @@ void Ledger::flush_task(LedgerTask task, LedgerTime now) {
       components_->bypass.upload_backlog(Duration::min(), now);
       break;
     case LedgerTask::replicate:
-      components_->replicator.flush_uploads(now);
+      components_->synchronizer.flush_uploads(now);
       break;
     case LedgerTask::urgent:
       break;
@@ -144,7 +144,7 @@ void Ledger::upload_all_entries(const std::optional<std::set<SessionId>>& sessio
     entries.insert(entries.end(), batch.entries->begin(), batch.entries->end());
   std::erase_if(entries,
                 [&](const LedgerEntry& entry) { return session_ids && !session_ids->contains(entry.get_key().first); });
-  components_->replicator.upload_log(now);
+  components_->synchronizer.upload_log(now);
   if (!entries.empty()) components_->connector()->write_batch(components_->gateway_id, entries, {});
 }
 
@@ -162,7 +162,7 @@ Minute Ledger::get_current_minute() const { return components_->collector.get_mi
 
 LedgerTotals Ledger::get_totals() const { return components_->collector.get_totals(); }
 
-WatermarkSizes Ledger::get_pending_sizes() const { return components_->replicator.get_pending_sizes(); }
+WatermarkSizes Ledger::get_pending_sizes() const { return components_->synchronizer.get_pending_sizes(); }
 
 LedgerHealth Ledger::get_health(Timestamp now) const {
   LedgerHealth health;
@@ -171,7 +171,7 @@ LedgerHealth Ledger::get_health(Timestamp now) const {
   components_->history.collect_health(health);
   components_->writer.collect_health(health);
   components_->bypass.collect_health(health);
-  components_->replicator.collect_health(health, now);
+  components_->synchronizer.collect_health(health, now);
   return health;
 }
 

@@ -18,7 +18,7 @@ struct CursorUpdate {
 /// `reliable` and `key_share` use the client's stream, and the others use datagrams. Each has its own rate limit.
 /// `control` and `audio` go ahead of video, and `bulk` behind it. The gateway keeps each end's `key_share` for the
 /// other end, so the key exchange adds no round trip.
-VUORA_ENUM(PeerChannel, reliable, control, audio, key_share, bulk);
+VUORA_ENUM(EndToEndChannel, reliable, control, audio, key_share, bulk);
 
 /// When a desktop instance started, by which a client orders two of them.
 struct DesktopStart {
@@ -28,8 +28,8 @@ struct DesktopStart {
 };
 
 /// The gateway forwards it whenever both ends are attached, also as a standby.
-struct PeerMessage {
-  PeerChannel channel = PeerChannel::reliable;
+struct EndToEndMessage {
+  EndToEndChannel channel = EndToEndChannel::reliable;
   ByteView payload;  // Opaque to the gateway.
   /// Set with a desktop's key share, so that a client has it before it can accept that desktop.
   std::optional<DesktopStart> desktop_start;

@@ -223,8 +223,8 @@ struct DetachClient {
   CloseReason reason = CloseReason::replaced;
 };
 
-/// The gateway keeps `payload`, and sends it as a reliable PeerMessage if that client instance is replaced or finds no
-/// desktop.
+/// The gateway keeps `payload`, and sends it as a reliable EndToEndMessage if that client instance is replaced or finds
+/// no desktop.
 struct DeferredMessage {
   std::uint64_t client_instance_id = 0;
   ByteView payload;
@@ -291,11 +291,11 @@ struct ObserverRefusal {
 };
 
 using DesktopToGateway =
-    MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat, FrameHeader, CursorUpdate,
-                   LossNotice, Activate, DetachClient, ReservationRequest, FrameOffer, DeferredMessage, ReferralRequest,
-                   OpenMonitors, ObserverRefusal, SuspendFlow, ConfirmReroute>;
+    MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, EndToEndMessage, DesktopHeartbeat, FrameHeader,
+                   CursorUpdate, LossNotice, Activate, DetachClient, ReservationRequest, FrameOffer, DeferredMessage,
+                   ReferralRequest, OpenMonitors, ObserverRefusal, SuspendFlow, ConfirmReroute>;
 using GatewayToDesktop =
-    MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate, FinalCheckpoint,
+    MessageVariant<Welcome, Close, Membership, LedgerReceipt, EndToEndMessage, SessionUpdate, FinalCheckpoint,
                    KeyframeGrant, LossNotice, MoveRequest, HelloRequest, ResumptionToken, ReservationAnswer,
                    FrameRequest, RenewalRequest, Referral, ObserverInvitation>;
 
@@ -365,12 +365,13 @@ struct CheckpointReceipt {
   std::int64_t sent_count = 0;
 };
 
-using ClientToGateway = MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, ClientRecord,
+using ClientToGateway = MessageVariant<Hello, Close, TokenRenewal, LedgerHandover, EndToEndMessage, ClientRecord,
                                        CheckpointReceipt, AddressRequest>;
 /// Loss notices use the stream only before Close, for the frames that the client has not acknowledged.
-using GatewayToClient = MessageVariant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice, HelloRequest,
-                                       SignedCheckpoint, ResumptionToken, RenewalRequest, Referral, ObserverRefusal>;
-using ClientDatagramMessage = MessageVariant<ClientStatus, PeerMessage, ClientRecord>;
-using GatewayDatagramMessage = MessageVariant<ClientEcho, PeerMessage, CursorUpdate, LossNotice, LossProbe>;
+using GatewayToClient =
+    MessageVariant<Welcome, Close, Membership, LedgerReceipt, EndToEndMessage, LossNotice, HelloRequest,
+                   SignedCheckpoint, ResumptionToken, RenewalRequest, Referral, ObserverRefusal>;
+using ClientDatagramMessage = MessageVariant<ClientStatus, EndToEndMessage, ClientRecord>;
+using GatewayDatagramMessage = MessageVariant<ClientEcho, EndToEndMessage, CursorUpdate, LossNotice, LossProbe>;
 
 }  // namespace vuora

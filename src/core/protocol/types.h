@@ -31,7 +31,7 @@ inline constexpr PayloadBytes kMaxFrameSize{4'000'000};
 inline constexpr PayloadBytes kMinKeyframeBudget{3'000};
 /// A frame may be predicted from a frame at most this many indexes before it.
 inline constexpr FrameIndex kMaxReferenceDistance = 1'024;
-/// The largest payload of a CursorUpdate or PeerMessage. It fits kBaseDatagramSize.
+/// The largest payload of a CursorUpdate or EndToEndMessage. It fits kBaseDatagramSize.
 inline constexpr std::size_t kMaxMessagePayloadSize = 1'104;
 inline constexpr std::uint32_t kMaxWeight = 100;
 

@@ -61,7 +61,7 @@ void Account::update_shares(std::span<const FlowDemand> demands, const FairShare
   const WireRate share = uplink_shares.get_fair_share(weight);
   const WireRate rate = std::min(share, max_rate.value_or(share));
   is_capped_ = rate < share;
-  ParentShare parent{.storm_rate = uplink_shares.get_storm_share(weight)};
+  ParentShare parent{.storm_rate = uplink_shares.get_contended_share(weight)};
   if (get_offered_rate() <= share) {
     parent.catch_up_size = {uplink_shares.get_catch_up_size().count / std::max(std::ssize(demands), std::ptrdiff_t{1})};
   }

@@ -18,8 +18,8 @@ void FairShares::update_shares(std::span<const FlowDemand> demands, WireRate pac
   VUORA_CHECK_INVARIANT(pacing_rate > WireRate{} && share_per_weight > WireRate{});
   pacing_rate_ = pacing_rate;
   share_per_weight_ = share_per_weight;
-  storm_share_per_weight_ =
-      estimate_storm_share_per_weight(demands, std::min(pacing_rate, parent.storm_rate.value_or(pacing_rate)));
+  contended_share_per_weight_ =
+      estimate_contended_share_per_weight(demands, std::min(pacing_rate, parent.storm_rate.value_or(pacing_rate)));
   min_weight_ = demands.empty() ? 1 : std::ranges::min_element(demands, {}, &FlowDemand::weight)->weight;
   WireRate max_demand_per_weight;
   WireRate overloaded_rate;

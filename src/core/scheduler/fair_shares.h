@@ -40,8 +40,8 @@ class FairShares {
   [[nodiscard]] std::uint32_t get_min_weight() const { return min_weight_.load(std::memory_order_relaxed); }
   /// Returns the share that a storm would leave. Service ahead of the share is sized by it, because a storm starts
   /// faster than any mean shows.
-  [[nodiscard]] WireRate get_storm_share(std::uint32_t weight) const {
-    return std::min(storm_share_per_weight_.load(std::memory_order_relaxed) * weight, get_fair_share(weight));
+  [[nodiscard]] WireRate get_contended_share(std::uint32_t weight) const {
+    return std::min(contended_share_per_weight_.load(std::memory_order_relaxed) * weight, get_fair_share(weight));
   }
   /// Returns the rate at which a backlog drains now. It reacts at once when many flows get a large frame together.
   [[nodiscard]] WireRate get_service_rate(std::uint32_t weight) const {
@@ -60,7 +60,7 @@ class FairShares {
   std::atomic<WireRate> share_per_weight_;
   std::atomic<WireRate> used_share_per_weight_;  // Without the spare rate.
   std::atomic<std::uint32_t> min_weight_;
-  std::atomic<WireRate> storm_share_per_weight_;
+  std::atomic<WireRate> contended_share_per_weight_;
   std::atomic<WireBytes> catch_up_size_;
   alignas(64) std::atomic<std::int64_t> backlogged_weight_ = 0;
   std::atomic<std::int64_t> planned_weight_ = 0;

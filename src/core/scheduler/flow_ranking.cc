@@ -194,7 +194,7 @@ void FlowRanking::step_planners() {
   }
   reference_.mean_lead = shares_.get_mean_lead();
   reference_.share = shares_.get_service_rate(1);
-  max_keyframe_tokens_ = compute_service(shares_.get_storm_share(1), kMaxKeyframeBucketDuration);
+  max_keyframe_tokens_ = compute_service(shares_.get_contended_share(1), kMaxKeyframeBucketDuration);
   for (const FlowId flow_id : planned_flow_ids_) {
     Flow& flow = flows_[flow_id];
     flow.planner->record_step(compute_current_tag(flow), reference_);

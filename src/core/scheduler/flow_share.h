@@ -34,7 +34,9 @@ class FlowShare {
   }
 
   [[nodiscard]] WireRate get_fair_share(std::uint32_t weight) const { return shares_->get_fair_share(weight); }
-  [[nodiscard]] WireRate get_storm_share(std::uint32_t weight) const { return shares_->get_storm_share(weight); }
+  [[nodiscard]] WireRate get_contended_share(std::uint32_t weight) const {
+    return shares_->get_contended_share(weight);
+  }
   [[nodiscard]] WireRate get_service_rate(std::uint32_t weight) const {
     return account_ ? shares_->get_service_rate(weight) : uplink_.get_service_rate(weight);
   }

@@ -56,7 +56,7 @@ WireRate compute_share_per_weight(std::span<const FlowDemand> demands, WireRate 
   }
 }
 
-WireRate estimate_storm_share_per_weight(std::span<const FlowDemand> demands, WireRate capacity) {
+WireRate estimate_contended_share_per_weight(std::span<const FlowDemand> demands, WireRate capacity) {
   WireRate total_rate;
   double total_weight = 0;
   WireRate rate_weighted_sum;

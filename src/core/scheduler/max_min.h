@@ -26,6 +26,6 @@ struct FlowDemand {
 
 /// Estimates the level if half of the weight became backlogged: a typical offered rate, plus its part of the spare
 /// capacity.
-[[nodiscard]] WireRate estimate_storm_share_per_weight(std::span<const FlowDemand> demands, WireRate capacity);
+[[nodiscard]] WireRate estimate_contended_share_per_weight(std::span<const FlowDemand> demands, WireRate capacity);
 
 }  // namespace vuora

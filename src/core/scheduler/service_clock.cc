@@ -13,7 +13,7 @@ constexpr double kIdleShareRatio = 4;
 
 ServiceOrder ServiceClock::exchange_head(std::size_t shard_index, const ShardHead& head, bool is_batching,
                                          Timestamp now) {
-  const WireRate share = std::min(shares_.get_storm_share(1), shares_.get_service_rate(1));
+  const WireRate share = std::min(shares_.get_contended_share(1), shares_.get_service_rate(1));
   const auto quantum = static_cast<VirtualTime>(std::clamp(share * kQuantumDuration, kMinQuantum, kMaxQuantum).count);
   const Duration interval = std::max(now - time_, 0ns);
   time_ += interval;

@@ -150,10 +150,10 @@ WireBytes SharedUplink::get_max_turn_size() const {
   return uplink_limit_.load(std::memory_order_relaxed) / UplinkPacer::kPacingFraction * turn_duration_;
 }
 
-WireBytes SharedUplink::get_turn_size(WireRate storm_share, bool is_adaptive) const {
+WireBytes SharedUplink::get_turn_size(WireRate contended_share, bool is_adaptive) const {
   const Duration batched_duration = is_adaptive ? kMaxAdaptiveTurnDuration : kMaxBatchedTurnDuration;
   const Duration duration = is_batching() ? batched_duration : kMaxTurnDurationAtShare;
-  return std::min(get_max_turn_size(), storm_share * duration);
+  return std::min(get_max_turn_size(), contended_share * duration);
 }
 
 Duration SharedUplink::get_debt_delay(const FairShares& shares, WireRate offered_rate) const {

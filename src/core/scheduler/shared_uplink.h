@@ -52,9 +52,9 @@ class SharedUplink {
   }
   [[nodiscard]] bool is_overloaded() const { return offered_rate_.load(std::memory_order_relaxed) > get_pacing_rate(); }
   [[nodiscard]] WireBytes get_max_turn_size() const;
-  /// Returns the size limit of one turn of a flow whose share in a storm is `storm_share`. `is_adaptive` is
+  /// Returns the size limit of one turn of a flow whose share in a storm is `contended_share`. `is_adaptive` is
   /// whether its encoder obeys its rate target.
-  [[nodiscard]] WireBytes get_turn_size(WireRate storm_share, bool is_adaptive) const;
+  [[nodiscard]] WireBytes get_turn_size(WireRate contended_share, bool is_adaptive) const;
   /// Returns how long the frames of a flow under its share wait while a stall's debt is repaid. If such flows caught up
   /// at once, the overloaded ones would bear the whole debt: 10% of their second if they use 40% of the uplink.
   [[nodiscard]] Duration get_debt_delay(const FairShares& shares, WireRate offered_rate) const;

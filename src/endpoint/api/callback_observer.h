@@ -4,10 +4,10 @@
 
 #include <functional>
 
-#include "core/session/endpoint/client_session.h"
-#include "core/session/endpoint/desktop_session.h"
-#include "core/session/endpoint/observed_desktop.h"
-#include "core/session/endpoint/reliable_channels.h"
+#include "core/session/endpoint/client/client_session.h"
+#include "core/session/endpoint/common/reliable_channels.h"
+#include "core/session/endpoint/desktop/desktop_session.h"
+#include "core/session/endpoint/desktop/observed_desktop.h"
 #include "vuora/vuora.h"
 
 namespace vuora {

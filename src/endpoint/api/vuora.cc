@@ -6,7 +6,7 @@
 #include "core/base/error.h"
 #include "core/base/invariant.h"
 #include "core/protocol/monitors.h"
-#include "core/session/endpoint/observer_access.h"
+#include "core/session/endpoint/client/observer_access.h"
 #include "endpoint/api/callback_observer.h"
 #include "endpoint/api/session_thread.h"
 #include "endpoint/state_file.h"

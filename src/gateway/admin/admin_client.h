@@ -1,7 +1,7 @@
 #pragma once
 
-#include "gateway/admin/json_table.h"
 #include "platform/http/http_client.h"
+#include "platform/text/json_table.h"
 
 namespace vuora {
 

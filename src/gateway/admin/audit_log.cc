@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "gateway/admin/token_request.h"
+#include "gateway/access/token_request.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "core/session/gateway/connection_event.h"
-#include "gateway/admin/json_table.h"
 #include "platform/io/log_queue.h"
 #include "platform/io/periodic_task.h"
+#include "platform/text/json_table.h"
 
 namespace vuora {
 

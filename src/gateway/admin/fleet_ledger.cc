@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "gateway/admin/fleet.h"
 #include "gateway/archive/archive_list.h"
+#include "gateway/peers/fleet.h"
 #include "platform/io/clock.h"
 
 namespace vuora {

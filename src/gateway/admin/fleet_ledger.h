@@ -3,8 +3,8 @@
 // A query of a fleet reads the archive alone. It first has each gateway upload what the archive may lack of its time
 // range, and reports a gap for one that does not. See journal/ledger-queries.md.
 
-#include "gateway/admin/peer_channel.h"
 #include "gateway/archive/ledger_query.h"
+#include "gateway/peers/peer_channel.h"
 
 namespace vuora {
 

@@ -3,10 +3,10 @@
 #include <semaphore>
 
 #include "gateway/admin/fleet_ledger.h"
-#include "gateway/admin/json_table.h"
 #include "gateway/archive/ledger_service.h"
 #include "gateway/archive/shared_archive.h"
 #include "platform/http/http_server.h"
+#include "platform/text/json_table.h"
 
 namespace vuora {
 

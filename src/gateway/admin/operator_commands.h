@@ -4,8 +4,8 @@
 
 #include <filesystem>
 
+#include "gateway/access/token_request.h"
 #include "gateway/admin/admin_client.h"
-#include "gateway/admin/token_request.h"
 
 namespace vuora {
 

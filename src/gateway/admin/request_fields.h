@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "gateway/admin/json_table.h"
 #include "platform/http/http_server.h"
+#include "platform/text/json_table.h"
 
 namespace vuora {
 

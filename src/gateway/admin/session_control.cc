@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "core/base/error.h"
+#include "gateway/access/token_request.h"
 #include "gateway/admin/account_request.h"
 #include "gateway/admin/request_fields.h"
-#include "gateway/admin/token_request.h"
 #include "platform/io/clock.h"
 #include "platform/io/random.h"
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "gateway/admin/audit_log.h"
-#include "gateway/admin/json_table.h"
-#include "gateway/admin/policy_service.h"
+#include "gateway/policy/policy_service.h"
 #include "platform/http/http_server.h"
+#include "platform/text/json_table.h"
 
 namespace vuora {
 

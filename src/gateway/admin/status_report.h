@@ -5,7 +5,7 @@
 
 #include "core/ledger/connection_history.h"
 #include "gateway/admin/gateway_snapshot.h"
-#include "gateway/admin/json_table.h"
+#include "platform/text/json_table.h"
 
 namespace vuora {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "gateway/admin/fleet.h"
 #include "gateway/admin/ledger_routes.h"
 #include "gateway/admin/status_report.h"
+#include "gateway/peers/fleet.h"
 #include "platform/http/http_server.h"
 
 namespace vuora {

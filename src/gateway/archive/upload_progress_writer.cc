@@ -11,7 +11,7 @@
 namespace vuora {
 namespace {
 
-/// The delay after each minute's end, which follows that of the Replicator.
+/// The delay after each minute's end, which follows that of the ArchiveSynchronizer.
 constexpr Duration kMinProgressDelay = 21s;
 constexpr Duration kMaxProgressJitter = 8s;
 
@@ -51,7 +51,7 @@ Duration UploadProgressWriter::write_progress(Minute current_minute, const Ledge
     const WallTime now = get_wall_time();
     return floor_to_minute(now) + 1min + kMinProgressDelay + generate_random_delay(kMaxProgressJitter) - now;
   } catch (const std::runtime_error& error) {
-    spdlog::debug("cannot record the upload progress: {}", error.what());  // The replicator reports the failure.
+    spdlog::debug("cannot record the upload progress: {}", error.what());  // The synchronizer reports the failure.
     return draw_retry_delay();
   }
 }

@@ -25,9 +25,9 @@ constexpr Duration kCacheDelayPerMember = 30ms;
 constexpr Duration kWatchCheckInterval = 3s;
 constexpr Duration kWatchCheckIntervalPerMember = 25ms;
 /// Its value is a JSON array of gateway ids.
-constexpr const char* kPolicyHoldersKey = "policy_holders";
+constexpr const char* kPolicyReplicasKey = "policy_holders";
 /// The disk of each holder lists all of its peers, so a few suffice, and most changes of a large fleet need no write.
-constexpr std::size_t kMaxPolicyHolderCount = 8;
+constexpr std::size_t kMaxPolicyReplicaCount = 8;
 
 MemberChanges parse_entries(const EtcdEntries& entries) {
   MemberChanges changes;
@@ -100,7 +100,7 @@ void EtcdDirectory::start_registration() {
   const auto run_renewal = [this] {
     try_endpoints([this] {
       renew_registration();
-      write_policy_holders();
+      write_policy_replica_ids();
     });
     const Timestamp next_renewal_time = get_monotonic_time() + kRenewalInterval;
     check_watch();
@@ -187,50 +187,50 @@ MemberChanges EtcdDirectory::fetch_listing() {
   const EtcdEntries entries = client_.list_entries();
   MemberChanges listing = parse_entries(entries);
   const std::scoped_lock lock(view_mutex_);
-  policy_holder_ids_.clear();
-  read_policy_holders(entries);
+  policy_replica_ids_.clear();
+  read_policy_replica_ids(entries);
   view_.apply_listing(listing, get_monotonic_time());
   is_key_missing_ = !view_.is_local_member_registered();
   has_listing_ = true;
   return listing;
 }
 
-std::set<GatewayId> EtcdDirectory::get_policy_holders() {
+std::set<GatewayId> EtcdDirectory::get_policy_replica_ids() {
   const std::scoped_lock lock(view_mutex_);
-  return policy_holder_ids_;
+  return policy_replica_ids_;
 }
 
-void EtcdDirectory::read_policy_holders(const EtcdEntries& entries) {
-  const auto entry = entries.find(kPolicyHoldersKey);
+void EtcdDirectory::read_policy_replica_ids(const EtcdEntries& entries) {
+  const auto entry = entries.find(kPolicyReplicasKey);
   if (entry == entries.end()) return;
-  policy_holder_ids_.clear();
+  policy_replica_ids_.clear();
   try {
-    policy_holder_ids_ = parse_gateway_ids(entry->second.value_or("[]"));
+    policy_replica_ids_ = parse_gateway_ids(entry->second.value_or("[]"));
   } catch (const std::exception& error) {
-    spdlog::warn("ignoring the invalid directory entry {}: {}", kPolicyHoldersKey, error.what());
+    spdlog::warn("ignoring the invalid directory entry {}: {}", kPolicyReplicasKey, error.what());
   }
 }
 
-void EtcdDirectory::set_policy_holders(std::set<GatewayId> ids) {
-  if (ids.size() > kMaxPolicyHolderCount) ids.erase(std::next(ids.begin(), kMaxPolicyHolderCount), ids.end());
+void EtcdDirectory::set_policy_replica_ids(std::set<GatewayId> ids) {
+  if (ids.size() > kMaxPolicyReplicaCount) ids.erase(std::next(ids.begin(), kMaxPolicyReplicaCount), ids.end());
   const std::scoped_lock lock(view_mutex_);
-  expected_holder_ids_ = std::move(ids);
+  expected_replica_ids_ = std::move(ids);
 }
 
-void EtcdDirectory::write_policy_holders() {
+void EtcdDirectory::write_policy_replica_ids() {
   if (!is_key_claimed_ || !has_listing_) return;
   std::unique_lock lock(view_mutex_);
-  const std::set<GatewayId> ids = expected_holder_ids_.value_or(policy_holder_ids_);
-  if (!view_.list_lowest_ids(1).contains(local_member_.addresses.gateway_id) || ids == policy_holder_ids_) return;
+  const std::set<GatewayId> ids = expected_replica_ids_.value_or(policy_replica_ids_);
+  if (!view_.list_lowest_ids(1).contains(local_member_.addresses.gateway_id) || ids == policy_replica_ids_) return;
   lock.unlock();
-  client_.put_entry(kPolicyHoldersKey, nlohmann::json(ids).dump());
+  client_.put_entry(kPolicyReplicasKey, nlohmann::json(ids).dump());
 }
 
 void EtcdDirectory::apply_changes(const EtcdEntries& entries) {
   watch_health_.record_success();
   const MemberChanges changes = parse_entries(entries);
   const std::scoped_lock lock(view_mutex_);
-  read_policy_holders(entries);
+  read_policy_replica_ids(entries);
   view_.apply_changes(changes, get_monotonic_time());
   if (changes.contains(local_member_.addresses.gateway_id)) is_key_missing_ = !view_.is_local_member_registered();
 }

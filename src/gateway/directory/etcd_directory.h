@@ -32,9 +32,9 @@ class EtcdDirectory {
 
   /// Returns some of the last members that had a policy table with entries. Unlike a registration, this outlives them,
   /// so it distinguishes a wiped gateway whose peers are down from the first gateway of a fleet.
-  [[nodiscard]] std::set<GatewayId> get_policy_holders();
+  [[nodiscard]] std::set<GatewayId> get_policy_replica_ids();
   /// Keeps those ids current from now on, while the local gateway has the lowest id. Its table must be synchronized.
-  void set_policy_holders(std::set<GatewayId> ids);
+  void set_policy_replica_ids(std::set<GatewayId> ids);
 
   /// Returns whether the registration and the watch both work. Thread-safe.
   [[nodiscard]] bool is_connected() const {
@@ -53,8 +53,8 @@ class EtcdDirectory {
   Duration watch_directory();
   /// Applies a new listing, and returns its members.
   MemberChanges fetch_listing();
-  void read_policy_holders(const EtcdEntries& entries);
-  void write_policy_holders();
+  void read_policy_replica_ids(const EtcdEntries& entries);
+  void write_policy_replica_ids();
   void apply_changes(const EtcdEntries& entries);
   void write_cache();
   [[nodiscard]] std::size_t get_member_count();
@@ -78,8 +78,8 @@ class EtcdDirectory {
   std::mutex view_mutex_;
   MembershipView view_;
   Timestamp cache_write_time_ = kNever;
-  std::set<GatewayId> policy_holder_ids_;
-  std::optional<std::set<GatewayId>> expected_holder_ids_;
+  std::set<GatewayId> policy_replica_ids_;
+  std::optional<std::set<GatewayId>> expected_replica_ids_;
 
   OperationHealth registration_health_{"registration in etcd"};
   OperationHealth watch_health_{"watching etcd"};

@@ -38,8 +38,8 @@ void ConnectionServer::ensure_waiting_thread() {
 }
 
 void ConnectionServer::close_idle_connections(Timestamp now) {
-  if (now < next_sweep_time_) return;
-  next_sweep_time_ = now + idle_timeout_;
+  if (now < next_cleanup_time_) return;
+  next_cleanup_time_ = now + idle_timeout_;
   std::erase_if(connections_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
 }
 

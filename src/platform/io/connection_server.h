@@ -41,7 +41,7 @@ class ConnectionServer {
   std::mutex mutex_;
   std::map<int, Connection> connections_;  // By socket.
   std::size_t waiting_thread_count_ = 0;
-  Timestamp next_sweep_time_;
+  Timestamp next_cleanup_time_;
   bool is_stopping_ = false;
   ThreadGroup threads_;
 };

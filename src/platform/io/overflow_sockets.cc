@@ -27,8 +27,8 @@ std::optional<int> OverflowSockets::find_or_open_socket(const SocketAddress& des
 }
 
 void OverflowSockets::close_idle_sockets(Timestamp now) {
-  if (now < next_sweep_time_) return;
-  next_sweep_time_ = now + kOverflowIdleTimeout;
+  if (now < next_cleanup_time_) return;
+  next_cleanup_time_ = now + kOverflowIdleTimeout;
   std::erase_if(entries_, [&](const auto& entry) { return now - entry.second.last_use_time >= kOverflowIdleTimeout; });
 }
 

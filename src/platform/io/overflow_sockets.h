@@ -32,7 +32,7 @@ class OverflowSockets {
 
   int shared_socket_;
   std::map<SocketAddress, Entry> entries_;
-  Timestamp next_sweep_time_;
+  Timestamp next_cleanup_time_;
 };
 
 }  // namespace vuora

@@ -5,8 +5,8 @@
 
 #include <future>
 
-#include "core/session/endpoint/frame_position_store.h"
-#include "core/session/endpoint/record_store.h"
+#include "core/session/endpoint/common/record_store.h"
+#include "core/session/endpoint/desktop/frame_position_store.h"
 #include "endpoint/state_file_writer.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "core/session/endpoint/record_store.h"
+#include "core/session/endpoint/common/record_store.h"
 #include "platform/io/file.h"
 #include "platform/io/key_file.h"
 #include "support/temporary_directory.h"

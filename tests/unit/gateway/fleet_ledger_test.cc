@@ -4,9 +4,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "core/ledger/archive_synchronizer.h"
 #include "core/ledger/history_log.h"
 #include "core/ledger/random_entries.h"
-#include "core/ledger/replicator.h"
 #include "gateway/archive/archive_copy.h"
 #include "gateway/archive/archive_retention.h"
 #include "gateway/archive/file_storage.h"
@@ -178,7 +178,7 @@ TEST_F(FleetLedgerTest, DamagedLogFailsEveryGatewaysQueryUnlessItIsArchived) {
     HistoryLog history(storage, 0);
     history.load_segments(list_segments(storage));
     const auto connect = [&] { return std::make_shared<SqlArchive>(location_, SqlOptions{.is_writer = true}); };
-    Replicator({.gateway_id = 1}, storage, history, connect, {}).upload_log({.wall = kNow});
+    ArchiveSynchronizer({.gateway_id = 1}, storage, history, connect, {}).upload_log({.wall = kNow});
     return path.filename().string();
   };
   upload_damaged_log(true);

@@ -111,7 +111,7 @@ void ClientConnection::handle_client_record(const ClientRecord& record) {
 bool ClientConnection::send_message(const GatewayDatagramMessage& message) {
   const ByteView encoding = context_.encoder.encode_message(message);
   if (path_.queue_message(encoding)) {
-    if (std::holds_alternative<CursorUpdate>(message) || std::holds_alternative<PeerMessage>(message)) {
+    if (std::holds_alternative<CursorUpdate>(message) || std::holds_alternative<EndToEndMessage>(message)) {
       forwarded_size_ += path_.compute_message_traffic(encoding.size()).wire_bytes;
     }
     return true;

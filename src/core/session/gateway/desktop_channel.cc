@@ -6,7 +6,8 @@ namespace {
 /// 220 Mbps, which a desktop sends in datagrams only while its path loses packets.
 constexpr double kMaxDesktopDatagramsPerSecond = 20'000;
 constexpr Duration kDesktopDatagramBurstDuration = 500ms;
-/// The desktop's next frame or heartbeat carries the acknowledgment. A later update or PeerMessage reveals a lost one.
+/// The desktop's next frame or heartbeat carries the acknowledgment. A later update or EndToEndMessage reveals a lost
+/// one.
 constexpr Duration kMaxRepeatedAcknowledgmentDelay = 100ms;
 constexpr Duration kMaxMessageAcknowledgmentDelay = 25ms;
 
@@ -23,7 +24,7 @@ DesktopChannel::DesktopChannel(ShardContext& context, StreamId stream_id, Sessio
 void DesktopChannel::send_message(const GatewayToDesktop& message) {
   if (std::holds_alternative<Close>(message)) get_channel().close_datagram_path();
   const bool is_repeated =
-      std::holds_alternative<SessionUpdate>(message) || std::holds_alternative<PeerMessage>(message);
+      std::holds_alternative<SessionUpdate>(message) || std::holds_alternative<EndToEndMessage>(message);
   get_channel().send_message(context_.encoder.encode_message(message), {},
                              is_repeated ? kMaxRepeatedAcknowledgmentDelay : kMaxMessageAcknowledgmentDelay);
 }

@@ -33,18 +33,18 @@ LossReason get_loss_reason(CloseReason reason, Role closing_role, bool is_move_e
 }  // namespace
 
 void DesktopControl::handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now) {
-  ClientConnection* const connection = peers_.get_connection();
+  ClientConnection* const connection = endpoints_.get_connection();
   heartbeat_ = heartbeat;
   heartbeat_arrival_time_ = now;
-  health_.record_heartbeat(heartbeat,
-                           peers_.get_desktop()->stream.get_desktop_channel()->get_channel().has_datagram_path(), now);
+  health_.record_heartbeat(
+      heartbeat, endpoints_.get_desktop()->stream.get_desktop_channel()->get_channel().has_datagram_path(), now);
   if (connection != nullptr) connection->handle_desktop_heartbeat(heartbeat, now);
   request_update(std::max(now + heartbeat.max_echo_delay.to_duration(), last_update_time_ + kMinUpdateInterval));
 }
 
 void DesktopControl::reserve_slot(const ReservationRequest& request, Timestamp now) {
-  PeerStream& desktop = peers_.get_desktop()->stream;
-  if (!desktop.admit_message(PeerChannel::control, sizeof(request), now)) return;
+  EndpointStream& desktop = endpoints_.get_desktop()->stream;
+  if (!desktop.admit_message(EndToEndChannel::control, sizeof(request), now)) return;
   if (flow_ && flow_->get_suspension()) end_suspended_flow(now);
   if (flow_) return;
   desktop.send_message(account_.acquire_slot() ? moves_.reserve_slot(request.move, desktop.get_weight(), now)
@@ -52,7 +52,7 @@ void DesktopControl::reserve_slot(const ReservationRequest& request, Timestamp n
 }
 
 void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
-  ClientConnection* const connection = peers_.get_connection();
+  ClientConnection* const connection = endpoints_.get_connection();
   answered_epoch_ = request.epoch;
   flow_end_reason_.reset();
   if (flow_ && flow_->get_suspension()) end_suspended_flow(now);
@@ -64,8 +64,8 @@ void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
   if (is_valid && !account_.acquire_slot()) {
     context_.count_rejection(Rejection::account_full);
   } else if (is_valid && moves_.acquire_slot(request, now)) {
-    flow_ = std::make_unique<VideoFlow>(context_, peers_.get_desktop()->stream, *connection, account_, request,
-                                        peers_.get_max_rate(), now);
+    flow_ = std::make_unique<VideoFlow>(context_, endpoints_.get_desktop()->stream, *connection, account_, request,
+                                        endpoints_.get_max_rate(), now);
     const ContinuationKind kind = request.continuation ? request.continuation->kind : ContinuationKind::failover;
     is_rerouted_ = kind == ContinuationKind::reroute;
     if (is_move(kind)) {
@@ -81,7 +81,7 @@ void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
 
 void DesktopControl::record_move(MoveCause cause) {
   ++context_.counters.activation_counts[cause];
-  peers_.get_client()->stream.report_event(
+  endpoints_.get_client()->stream.report_event(
       {.kind = ConnectionEventKind::session_activated, .cause = cause, .epoch = answered_epoch_});
 }
 
@@ -90,7 +90,7 @@ void DesktopControl::confirm_reroute(const ConfirmReroute& confirmation) {
   flow_->get_encoder().get_inherited_picture()->confirm_reroute();
   if (!confirmation.move_cause) return;
   is_rerouted_ = false;
-  peers_.get_connection()->record_move(*confirmation.move_cause);
+  endpoints_.get_connection()->record_move(*confirmation.move_cause);
   record_move(*confirmation.move_cause);
 }
 
@@ -106,23 +106,23 @@ void DesktopControl::end_suspended_flow(Timestamp now) {
 }
 
 void DesktopControl::refuse_frame(FrameIndex index) {
-  if (flow_end_reason_) peers_.get_desktop()->stream.send_common_message(LossNotice{index, 1, *flow_end_reason_});
+  if (flow_end_reason_) endpoints_.get_desktop()->stream.send_common_message(LossNotice{index, 1, *flow_end_reason_});
 }
 
 void DesktopControl::request_move_if_needed(Timestamp now) {
   if (!flow_ || flow_->get_suspension()) return;
-  SessionStatus status = peers_.get_status();
+  SessionStatus status = endpoints_.get_status();
   flow_->collect_status(status);
   // The share covers the session's messages too.
   status.offered_rate = status.offered_rate + flow_->get_encoder().get_message_rate();
   if (const auto request = moves_.plan_move(status, flow_->get_max_rate(), now))
-    peers_.get_desktop()->stream.send_message(*request);
+    endpoints_.get_desktop()->stream.send_message(*request);
 }
 
 void DesktopControl::update_account(Timestamp now) {
-  if (peers_.get_desktop() == nullptr) return;
-  const std::string& name = peers_.get_desktop()->stream.get_account();
-  const SessionPeer* const client = peers_.get_client();
+  if (endpoints_.get_desktop() == nullptr) return;
+  const std::string& name = endpoints_.get_desktop()->stream.get_account();
+  const SessionEndpoint* const client = endpoints_.get_client();
   account_.update_account(name.empty() && client != nullptr ? client->stream.get_account() : name, now);
 }
 
@@ -130,7 +130,7 @@ Duration DesktopControl::choose_checkpoint_interval(ClientConnection& connection
   if (!flow_) return kCheckpointInterval;
   const Duration round_trip = connection.get_echoes().get_round_trip().to_duration();
   if (round_trip > kMaxReplicatingRoundTrip) {
-    const SessionPeer* const desktop = peers_.get_desktop();
+    const SessionEndpoint* const desktop = endpoints_.get_desktop();
     const bool is_acknowledgment_prompt = saves_updates() && !has_batch_delay_ && desktop != nullptr &&
                                           desktop->stream.get_desktop_channel()->is_short_and_lossless();
     return is_acknowledgment_prompt ? kCheckpointInterval : kCheckpointInterval / 2;
@@ -143,9 +143,9 @@ Duration DesktopControl::choose_checkpoint_interval(ClientConnection& connection
 }
 
 void DesktopControl::poll_update(Timestamp now) {
-  ClientConnection* const connection = peers_.get_connection();
+  ClientConnection* const connection = endpoints_.get_connection();
   if (flow_ && flow_->has_finished(now)) end_suspended_flow(now);
-  health_.poll_sample(peers_, now);
+  health_.poll_sample(endpoints_, now);
   moves_.expire_reservation(now);
   if (!flow_ && !moves_.has_reservation()) account_.release_slot();
   if (connection != nullptr && connection->has_changed_since_checkpoint() && connection->is_attached()) {
@@ -169,7 +169,7 @@ void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_ro
   if (!flow_) return;
   flow_end_reason_ = get_loss_reason(reason, closing_role, flow_->get_suspension() || moves_.is_move_expected(now));
   for (const LossNotice& notice : flow_->close_flow(*flow_end_reason_, now)) {
-    peers_.get_client()->stream.send_common_message(notice);
+    endpoints_.get_client()->stream.send_common_message(notice);
   }
   flow_.reset();
   if (closing_role == Role::client && (reason == CloseReason::peer_detached || reason == CloseReason::replaced)) {
@@ -181,11 +181,11 @@ void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_ro
 
 Availability DesktopControl::get_availability(Timestamp now) const {
   if (!account_.has_room()) return Availability::full;
-  const Availability availability = context_.core.get_availability(now, peers_.get_desktop()->stream.get_weight());
+  const Availability availability = context_.core.get_availability(now, endpoints_.get_desktop()->stream.get_weight());
   const bool is_refusal = availability == Availability::full || availability == Availability::draining;
   if (is_refusal && moves_.has_kept_slot()) return Availability::congested;
   // A lack of CPU time refuses only sessions that have not started.
-  const ClientConnection* const connection = peers_.get_connection();
+  const ClientConnection* const connection = endpoints_.get_connection();
   const bool has_started = flow_ || (connection != nullptr && connection->get_client_status().highest_epoch > 0);
   if (is_refusal && has_started && context_.core.has_session_slot()) return Availability::congested;
   if (availability != Availability::degraded) return availability;
@@ -195,7 +195,7 @@ Availability DesktopControl::get_availability(Timestamp now) const {
 }
 
 void DesktopControl::send_update(Timestamp now) {
-  ClientConnection* const connection = peers_.get_connection();
+  ClientConnection* const connection = endpoints_.get_connection();
   SessionUpdate update{.gateway_time = now, .availability = get_availability(now), .answered_epoch = answered_epoch_};
   update.health = health_.describe_health(now);
   if (heartbeat_) {
@@ -206,8 +206,8 @@ void DesktopControl::send_update(Timestamp now) {
     update.client = connection->create_checkpoint(now);
     update.client_lateness = connection->get_client_status().lateness;
     checkpoint_discards_ = update.client->checkpoint.transport.discarded;
-    update.client->instance_id = peers_.get_client()->stream.get_instance_id();
-    update.client->instance_age = now - peers_.get_client()->stream.get_instance_start_time();
+    update.client->instance_id = endpoints_.get_client()->stream.get_instance_id();
+    update.client->instance_age = now - endpoints_.get_client()->stream.get_instance_start_time();
   }
   last_update_time_ = now;
   update_time_ = kNever;
@@ -219,7 +219,7 @@ void DesktopControl::send_update(Timestamp now) {
     if (has_standby()) update.progress = flow_->take_progress(now);
     if (update.flow_control.stall_budget.count > 0) update_time_ = now + kCheckpointInterval;
   }
-  peers_.get_desktop()->stream.send_message(update);
+  endpoints_.get_desktop()->stream.send_message(update);
 }
 
 }  // namespace vuora

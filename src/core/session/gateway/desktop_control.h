@@ -2,7 +2,7 @@
 
 #include "core/session/gateway/health_sampler.h"
 #include "core/session/gateway/move_planner.h"
-#include "core/session/gateway/session_peers.h"
+#include "core/session/gateway/session_endpoints.h"
 #include "core/session/gateway/video_flow.h"
 
 namespace vuora {
@@ -10,12 +10,12 @@ namespace vuora {
 /// The gateway's side of the control protocol with one session's desktop: heartbeats, session updates, activation and
 /// move requests. It owns the video flow, which exists while this gateway is the primary, and until a suspended one
 /// has finished.
-class DesktopControl final : public SessionPeers::Observer {
+class DesktopControl final : public SessionEndpoints::Observer {
  public:
-  /// `peers` is not used before the constructor returns.
-  DesktopControl(ShardContext& context, SessionPeers* peers, Timestamp now)
+  /// `endpoints` is not used before the constructor returns.
+  DesktopControl(ShardContext& context, SessionEndpoints* endpoints, Timestamp now)
       : context_(context),
-        peers_(*peers),
+        endpoints_(*endpoints),
         account_(context.core),
         last_update_time_(now),
         health_(context.core, now),
@@ -36,7 +36,7 @@ class DesktopControl final : public SessionPeers::Observer {
   void poll_update(Timestamp now);
   /// Makes the next SessionUpdate due at `time` at the latest, if a desktop is attached.
   void request_update(Timestamp time) {
-    if (peers_.get_desktop() != nullptr) update_time_ = std::min(update_time_, time);
+    if (endpoints_.get_desktop() != nullptr) update_time_ = std::min(update_time_, time);
   }
   [[nodiscard]] Timestamp get_update_time() const { return update_time_; }
   /// Returns whether the gateway has so many sessions that their updates matter. Each update then follows the frame's
@@ -65,7 +65,7 @@ class DesktopControl final : public SessionPeers::Observer {
   void end_suspended_flow(Timestamp now);
 
   ShardContext& context_;
-  SessionPeers& peers_;
+  SessionEndpoints& endpoints_;
   SessionAccount account_;
   std::unique_ptr<VideoFlow> flow_;
   std::optional<LossReason> flow_end_reason_;  // Of the attached desktop's last activation.

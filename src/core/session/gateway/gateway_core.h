@@ -24,7 +24,7 @@ class GatewayCore {
 
   /// See FleetTable::set_entries.
   void set_membership(std::vector<FleetEntry> entries) { fleet_.set_entries(std::move(entries)); }
-  /// Returns nothing if the handshake may proceed. The peer has shown that it holds a token with `claims`.
+  /// Returns nothing if the handshake may proceed. The endpoint has shown that it holds a token with `claims`.
   [[nodiscard]] std::optional<DialRefusal> admit_dial(const TokenClaims& claims, DialRequest request, Timestamp now);
   /// Takes the time that an admitted handshake took on its thread.
   void record_handshake_cost(Duration cost);

@@ -30,10 +30,10 @@ class GatewaySession {
   /// Returns the bulk traffic that was pending at the last advance_session.
   [[nodiscard]] WireBytes get_backlog() const { return sender_.get_backlog(); }
 
-  [[nodiscard]] SessionPeers& get_peers() { return peers_; }
+  [[nodiscard]] SessionEndpoints& get_endpoints() { return endpoints_; }
   [[nodiscard]] ObserverRelay& get_relay() { return relay_; }
-  [[nodiscard]] bool is_empty() const { return peers_.is_empty(); }
-  [[nodiscard]] SessionId get_id() const { return peers_.get_session_id(); }
+  [[nodiscard]] bool is_empty() const { return endpoints_.is_empty(); }
+  [[nodiscard]] SessionId get_id() const { return endpoints_.get_session_id(); }
   /// Returns null on a standby.
   [[nodiscard]] VideoFlow* get_flow() const { return control_.get_flow(); }
   [[nodiscard]] SessionStatus get_status() const;
@@ -43,13 +43,15 @@ class GatewaySession {
 
  private:
   /// Handles `message` unless it is empty, and then the messages that it has released. `storage` holds it.
-  void deliver_desktop_messages(SessionPeer& peer, PooledBuffer storage, ByteView message, Timestamp now);
-  void reject_peer(SessionPeer& peer, Timestamp now);
+  void deliver_desktop_messages(SessionEndpoint& endpoint, PooledBuffer storage, ByteView message, Timestamp now);
+  void reject_endpoint(SessionEndpoint& endpoint, Timestamp now);
   /// These return false for a message that breaks the protocol.
-  [[nodiscard]] bool handle_desktop_message(SessionPeer& peer, PooledBuffer record, ByteView bytes, Timestamp now);
-  [[nodiscard]] bool handle_client_message(SessionPeer& peer, ByteView record, Timestamp now);
+  [[nodiscard]] bool handle_desktop_message(SessionEndpoint& endpoint, PooledBuffer record, ByteView bytes,
+                                            Timestamp now);
+  [[nodiscard]] bool handle_client_message(SessionEndpoint& endpoint, ByteView record, Timestamp now);
   template <typename Variant>
-  [[nodiscard]] bool handle_common_message(SessionPeer& peer, const Variant& message, std::size_t size, Timestamp now);
+  [[nodiscard]] bool handle_common_message(SessionEndpoint& endpoint, const Variant& message, std::size_t size,
+                                           Timestamp now);
 
   void coalesce_timers(Timestamp now);
   void run_periodic_checks(Timestamp now);
@@ -58,9 +60,9 @@ class GatewaySession {
   Timestamp periodic_check_time_;
   TokenBucket datagram_bucket_;  // Each authentic datagram from the client costs one unit.
   DesktopControl control_;
-  SessionPeers peers_;
+  SessionEndpoints endpoints_;
   SessionSender sender_;
-  ObserverRelay relay_{context_, peers_};
+  ObserverRelay relay_{context_, endpoints_};
   MessageForwarder forwarder_;
 };
 

@@ -103,7 +103,7 @@ void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& c
     return;
   }
   modify_session(find_or_create_session(claims.session_id, now))
-      .get_peers()
+      .get_endpoints()
       .handle_stream_opened(stream_id, claims, key_secret, datagram_secrets, now);
 }
 
@@ -129,7 +129,7 @@ void GatewayShard::handle_stream_closed(StreamId stream_id, Timestamp now) {
   context_.time = now;
   const auto position = context_.stream_flow_ids.find(stream_id);
   if (position != context_.stream_flow_ids.end())
-    modify_session(position->second).get_peers().handle_stream_closed(stream_id, now);
+    modify_session(position->second).get_endpoints().handle_stream_closed(stream_id, now);
 }
 
 std::optional<FlowId> GatewayShard::find_flow_id(ByteView datagram) const {
@@ -289,14 +289,15 @@ void GatewayShard::publish_load(Timestamp now) {
 void GatewayShard::check_access(std::optional<SessionId> session_id, Timestamp now) {
   context_.time = now;
   for (const auto& [id, flow_id] : session_flow_ids_) {
-    if (session_id.value_or(id) == id) modify_session(flow_id).get_peers().check_access(now);
+    if (session_id.value_or(id) == id) modify_session(flow_id).get_endpoints().check_access(now);
   }
 }
 
 void GatewayShard::close_sessions(Timestamp now) {
   context_.time = now;
   for (FlowId flow_id = 0; flow_id < slots_.size(); ++flow_id) {
-    if (slots_[flow_id].session) modify_session(flow_id).get_peers().close_peers(CloseReason::gateway_stopping, now);
+    if (slots_[flow_id].session)
+      modify_session(flow_id).get_endpoints().close_endpoints(CloseReason::gateway_stopping, now);
   }
 }
 

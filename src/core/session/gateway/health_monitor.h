@@ -48,7 +48,9 @@ class HealthMonitor {
   [[nodiscard]] std::optional<DegradationCause> find_degradation(Timestamp now) const {
     return evidence_time_.load() >= now - kRecoveryDelay ? std::optional(cause_.load()) : std::nullopt;
   }
-  [[nodiscard]] bool is_on_probation(Timestamp now) const { return evidence_time_.load() >= now - kProbationDuration; }
+  [[nodiscard]] bool has_recent_degradation(Timestamp now) const {
+    return evidence_time_.load() >= now - kRecheckDuration;
+  }
   /// Returns whether the evidence is so recent that the fault probably continues.
   [[nodiscard]] bool is_fault_current(Timestamp now) const;
   [[nodiscard]] bool is_degraded(Timestamp now) const { return find_degradation(now).has_value(); }

@@ -133,8 +133,8 @@ StreamSample HealthSampler::sample_stream(double own_stall_fraction) {
   return sample;
 }
 
-void HealthSampler::submit_sample(const SessionPeers& peers, Timestamp now) {
-  ClientConnection* const connection = peers.get_connection();
+void HealthSampler::submit_sample(const SessionEndpoints& endpoints, Timestamp now) {
+  ClientConnection* const connection = endpoints.get_connection();
   HealthMonitor& health = core_.get_health();
   const bool is_attached = connection != nullptr && connection->is_attached();
   set_active(is_attached && connection->is_primary());
@@ -145,7 +145,7 @@ void HealthSampler::submit_sample(const SessionPeers& peers, Timestamp now) {
       kMinOverflowingStall)
     own_stall_time_ = now;
   HealthSample sample{.stream = sample_stream(own_stall_fraction), .source_id = source_id_};
-  if (const SessionPeer* desktop = peers.get_desktop(); desktop != nullptr && desktop->stream.is_open())
+  if (const SessionEndpoint* desktop = endpoints.get_desktop(); desktop != nullptr && desktop->stream.is_open())
     sample.segments = sample_segments(desktop->stream, now);
   if (is_attached) sample.path = sample_path(*connection, now);
   health.add_sample(sample, own_stall_fraction, now);
@@ -179,7 +179,7 @@ IdlePlan HealthSampler::plan_idle_traffic(const PathStatus& path, Duration round
   return {is_static ? interval : 0ns};
 }
 
-SegmentLosses HealthSampler::sample_segments(const PeerStream& stream, Timestamp now) {
+SegmentLosses HealthSampler::sample_segments(const EndpointStream& stream, Timestamp now) {
   const StreamId stream_id = stream.get_id();
   if (std::exchange(counted_stream_id_, stream_id) != stream_id) segment_counts_.reset();
   // The stride is odd, because the ids of desktops' and clients' streams may alternate.

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "core/congestion/rate_meter.h"
-#include "core/session/gateway/session_peers.h"
+#include "core/session/gateway/session_endpoints.h"
 
 namespace vuora {
 
@@ -21,8 +21,8 @@ class HealthSampler {
   [[nodiscard]] bool has_stalled_stream(Timestamp now) const;
   [[nodiscard]] bool is_on_busy_gateway() const { return is_active_ && !needs_extra_samples(); }
   /// Submits a sample if one is due. It needs no timer, because heartbeats call it.
-  void poll_sample(const SessionPeers& peers, Timestamp now) {
-    if (now >= sample_time_) submit_sample(peers, now);
+  void poll_sample(const SessionEndpoints& endpoints, Timestamp now) {
+    if (now >= sample_time_) submit_sample(endpoints, now);
   }
 
  private:
@@ -34,12 +34,12 @@ class HealthSampler {
     PathLossSample path;
   };
 
-  void submit_sample(const SessionPeers& peers, Timestamp now);
+  void submit_sample(const SessionEndpoints& endpoints, Timestamp now);
   void set_active(bool is_active);
   /// Returns whether this is one of so few active sessions that their own traffic may not reveal 10% loss in time.
   [[nodiscard]] bool needs_extra_samples() const;
   [[nodiscard]] StreamSample sample_stream(double own_stall_fraction);
-  [[nodiscard]] SegmentLosses sample_segments(const PeerStream& stream, Timestamp now);
+  [[nodiscard]] SegmentLosses sample_segments(const EndpointStream& stream, Timestamp now);
   [[nodiscard]] PathLossSample sample_path(ClientConnection& connection, Timestamp now);
   [[nodiscard]] IdlePlan plan_idle_traffic(const PathStatus& path, Duration round_trip, Timestamp now) const;
   [[nodiscard]] WireRate compute_probe_budget(const PathStatus& path, bool is_urgent) const;

@@ -141,7 +141,7 @@ Timestamp MonitorRecovery::get_request_time(bool has_standing_queue) const {
   return time;
 }
 
-void MonitorRecovery::poll_grants(PeerStream& desktop, const ServiceForecast& forecast, Duration send_budget,
+void MonitorRecovery::poll_grants(EndpointStream& desktop, const ServiceForecast& forecast, Duration send_budget,
                                   bool has_standing_queue) {
   const bool is_frozen = encoder_.needs_freeze_grant(has_standing_queue);
   boost::container::static_vector<MonitorId, kMaxMonitorCount> requests;

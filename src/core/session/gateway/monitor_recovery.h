@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/session/gateway/encoder_control.h"
-#include "core/session/gateway/peer_stream.h"
+#include "core/session/gateway/endpoint_stream.h"
 
 namespace vuora {
 
@@ -32,7 +32,8 @@ class MonitorRecovery {
   /// Returns from when a monitor needs a grant, or kNever. See EncoderControl::needs_grant for the parameter.
   [[nodiscard]] Timestamp get_request_time(bool has_standing_queue) const;
   /// Sends `desktop` the grants that are due.
-  void poll_grants(PeerStream& desktop, const ServiceForecast& forecast, Duration send_budget, bool has_standing_queue);
+  void poll_grants(EndpointStream& desktop, const ServiceForecast& forecast, Duration send_budget,
+                   bool has_standing_queue);
 
  private:
   struct Monitor {

@@ -34,7 +34,7 @@ ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uin
       !core_.get_health().is_degraded(now) && core_.get_uplink().get_health().stall_fraction <= max_stall_fraction;
   if (!is_healthy && request.cause != MoveCause::drain) return {};
   if (request.cause == MoveCause::gateway_degraded && observed_fraction < kMinObservedFraction) return {};
-  if (is_balancing_move(request.cause) && core_.get_health().is_on_probation(now)) return {};
+  if (is_balancing_move(request.cause) && core_.get_health().has_recent_degradation(now)) return {};
   const bool lacks_cpu_time = core_.get_uplink().is_batching() || core_.count_usable_slots() == 0;
   // The fair share contains an overload of the uplink, but a lack of CPU time slows all of the gateway's sessions.
   if (lacks_cpu_time && request.cause != MoveCause::drain && request.cause != MoveCause::gateway_degraded) return {};

@@ -11,8 +11,8 @@ constexpr Duration kRefusedRequestInterval = 1s;
 
 }  // namespace
 
-PeerStream* ObserverRelay::find_observer() const {
-  SessionPeer* const client = peers_.get_client();
+EndpointStream* ObserverRelay::find_observer() const {
+  SessionEndpoint* const client = endpoints_.get_client();
   return client != nullptr && client->stream.get_claims().observer ? &client->stream : nullptr;
 }
 
@@ -21,19 +21,19 @@ void ObserverRelay::handle_attachment(Timestamp now) {
 }
 
 void ObserverRelay::poll_observer(Timestamp now) {
-  const PeerStream* const observer = find_observer();
+  const EndpointStream* const observer = find_observer();
   poll_time_ = observer != nullptr ? now + kObserverRequestInterval : kNever;
   if (observer == nullptr) return;
   const TokenClaims& claims = observer->get_claims();
   // A silent desktop may have a successor, which knows of no observer.
-  if (!peers_.get_connection()->is_desktop_heard(now)) {
+  if (!endpoints_.get_connection()->is_desktop_heard(now)) {
     post_notice({.observer_id = claims.session_id,
                  .observed_session_id = claims.get_user_session_id(),
                  .request = claims,
                  .time = now});
     return;
   }
-  const TokenClaims& desktop_claims = peers_.get_desktop()->stream.get_claims();
+  const TokenClaims& desktop_claims = endpoints_.get_desktop()->stream.get_claims();
   if (claims.expiry_time != desktop_claims.expiry_time || claims.key_id != desktop_claims.key_id) {
     send_invitation(claims);
   }
@@ -41,13 +41,13 @@ void ObserverRelay::poll_observer(Timestamp now) {
 
 void ObserverRelay::handle_notice(const ObserverNotice& notice, Timestamp now) {
   if (!notice.request) {
-    PeerStream* const observer = find_observer();
+    EndpointStream* const observer = find_observer();
     if (observer == nullptr || observer->get_claims().get_user_session_id() != notice.observed_session_id) return;
     observer->send_message(GatewayToClient{ObserverRefusal{notice.observer_id, notice.refusal_reason}});
     poll_time_ = now + kRefusedRequestInterval;
     return;
   }
-  const SessionPeer* const desktop = peers_.get_desktop();
+  const SessionEndpoint* const desktop = endpoints_.get_desktop();
   if (desktop == nullptr) return;
   if (!is_same_account(desktop->stream.get_claims(), *notice.request)) {
     handle_refusal({notice.observer_id, ObserverRefusalReason::account_mismatch}, now);
@@ -57,10 +57,10 @@ void ObserverRelay::handle_notice(const ObserverNotice& notice, Timestamp now) {
 }
 
 void ObserverRelay::handle_refusal(const ObserverRefusal& refusal, Timestamp now) {
-  if (!peers_.get_desktop()->stream.admit_message(PeerChannel::control, sizeof(refusal), now)) return;
+  if (!endpoints_.get_desktop()->stream.admit_message(EndToEndChannel::control, sizeof(refusal), now)) return;
   context_.count_rejection(Rejection::observer_refused);
   post_notice({.observer_id = refusal.observer_id,
-               .observed_session_id = peers_.get_session_id(),
+               .observed_session_id = endpoints_.get_session_id(),
                .refusal_reason = refusal.reason,
                .time = now});
 }
@@ -74,7 +74,7 @@ void ObserverRelay::post_notice(ObserverNotice notice) {
 void ObserverRelay::send_invitation(TokenClaims claims) {
   const std::optional<ClusterKey> key = context_.core.get_policy().find_key(claims.key_id);
   if (!key) return;
-  PeerStream& desktop = peers_.get_desktop()->stream;
+  EndpointStream& desktop = endpoints_.get_desktop()->stream;
   claims.role = Role::desktop;
   if (claims.account.empty()) claims.account = desktop.get_account();
   desktop.send_message(ObserverInvitation{format_token(issue_token(*key, claims)),

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/session/gateway/observer_mailbox.h"
-#include "core/session/gateway/session_peers.h"
+#include "core/session/gateway/session_endpoints.h"
 
 namespace vuora {
 
@@ -9,7 +9,7 @@ namespace vuora {
 /// have one: the observer's posts requests, and the observed one turns them into invitations.
 class ObserverRelay {
  public:
-  ObserverRelay(ShardContext& context, SessionPeers& peers) : context_(context), peers_(peers) {}
+  ObserverRelay(ShardContext& context, SessionEndpoints& endpoints) : context_(context), endpoints_(endpoints) {}
 
   /// Call it after each Hello.
   void handle_attachment(Timestamp now);
@@ -22,14 +22,14 @@ class ObserverRelay {
 
  private:
   /// Returns null unless an observer is attached.
-  [[nodiscard]] PeerStream* find_observer() const;
+  [[nodiscard]] EndpointStream* find_observer() const;
   void post_notice(ObserverNotice notice);
   /// Sends the attached desktop its token for the session of the observer that has `claims`.
   void send_invitation(TokenClaims claims);
 
   Timestamp poll_time_ = kNever;
   ShardContext& context_;
-  SessionPeers& peers_;
+  SessionEndpoints& endpoints_;
 };
 
 }  // namespace vuora

@@ -15,14 +15,14 @@ constexpr Duration kMaxTokenLimitDebt = 250ms;
 
 }  // namespace
 
-SessionSender::SessionSender(ShardContext& context, const SessionPeers& peers, Timestamp now)
+SessionSender::SessionSender(ShardContext& context, const SessionEndpoints& endpoints, Timestamp now)
     : context_(context),
-      peers_(peers),
+      endpoints_(endpoints),
       urgent_limit_(kUrgentPeakRate, kUrgentLimitDepth, now),
       token_limit_(kUnlimitedRate, kTokenLimitDepth, now) {}
 
 SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) {
-  ClientConnection* const connection = peers_.get_connection();
+  ClientConnection* const connection = endpoints_.get_connection();
   SessionSchedule schedule;
   const auto wake_at = [&](Timestamp time) { schedule.wake_time = std::min(schedule.wake_time, time); };
   backlog_ = {};
@@ -38,9 +38,9 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
   if (!schedule.flow.has_urgent_traffic) wake_at(urgent_time);
   if (flow == nullptr) return schedule;
 
-  schedule.flow.weight = peers_.get_desktop()->stream.get_weight();
+  schedule.flow.weight = endpoints_.get_desktop()->stream.get_weight();
   schedule.flow.account = flow->get_share().get_account().get();
-  token_limit_.set_rate(peers_.get_max_rate());
+  token_limit_.set_rate(endpoints_.get_max_rate());
   flow->set_max_rate(token_limit_.get_rate());
   if (demand.bulk_time == kNever && demand.bulk_size.count == 0) {
     schedule.flow.activity = flow->is_waiting_for_desktop() ? FlowActivity::starved : FlowActivity::idle;
@@ -53,7 +53,7 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
     schedule.flow.activity = FlowActivity::blocked;
     wake_at(send_time);
   } else if (path.get_status().route.is_tunnelled &&
-             !context_.io.is_stream_writable(peers_.get_client()->stream.get_id())) {
+             !context_.io.is_stream_writable(endpoints_.get_client()->stream.get_id())) {
     schedule.flow.activity = FlowActivity::blocked;
     wake_at(now + kTunnelPollInterval);
   } else {
@@ -68,14 +68,14 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
 WireBytes SessionSender::get_turn_size(const VideoFlow* flow) const {
   const SharedUplink& uplink = context_.core.get_uplink();
   const WireBytes size = uplink.get_turn_size(
-      flow != nullptr ? flow->get_share().get_storm_share(peers_.get_desktop()->stream.get_weight())
-                      : uplink.get_shares().get_storm_share(1),
+      flow != nullptr ? flow->get_share().get_contended_share(endpoints_.get_desktop()->stream.get_weight())
+                      : uplink.get_shares().get_contended_share(1),
       flow != nullptr && !flow->get_encoder().is_unresponsive());
   return size / token_limit_.get_rate() > kTokenLimitDepth ? token_limit_.get_rate() * kTokenLimitDepth : size;
 }
 
 OutgoingBurst SessionSender::write_burst(const VideoFlow* flow, bool is_urgent, MutableByteView output, Timestamp now) {
-  ClientConnection* const connection = peers_.get_connection();
+  ClientConnection* const connection = endpoints_.get_connection();
   if (connection == nullptr || !connection->get_replication_window().is_open(now)) return {};
   const Burst burst = connection->get_path().write_burst(is_urgent ? TrafficClass::urgent : TrafficClass::bulk,
                                                          get_turn_size(flow), output, now);
@@ -83,7 +83,7 @@ OutgoingBurst SessionSender::write_burst(const VideoFlow* flow, bool is_urgent, 
   if (is_urgent) urgent_limit_.charge_bytes(burst.traffic.wire_bytes, now);
   if (token_limit_.get_rate() < kUnlimitedRate && token_limit_.get_ready_time() < now + kMaxTokenLimitDebt)
     token_limit_.charge_bytes(burst.traffic.wire_bytes, now);
-  return {.burst = burst, .stream_id = peers_.get_client()->stream.get_id()};
+  return {.burst = burst, .stream_id = endpoints_.get_client()->stream.get_id()};
 }
 
 }  // namespace vuora

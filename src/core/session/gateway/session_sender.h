@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/session/gateway/session_peers.h"
+#include "core/session/gateway/session_endpoints.h"
 #include "core/session/gateway/video_flow.h"
 
 namespace vuora {
@@ -14,7 +14,7 @@ struct SessionSchedule {
 /// `flow` is null on a standby.
 class SessionSender {
  public:
-  SessionSender(ShardContext& context, const SessionPeers& peers, Timestamp now);
+  SessionSender(ShardContext& context, const SessionEndpoints& endpoints, Timestamp now);
 
   [[nodiscard]] SessionSchedule compute_schedule(VideoFlow* flow, Timestamp now);
   /// Writes the burst of one turn, and its ledger intent.
@@ -26,7 +26,7 @@ class SessionSender {
   [[nodiscard]] WireBytes get_turn_size(const VideoFlow* flow) const;
 
   ShardContext& context_;
-  const SessionPeers& peers_;
+  const SessionEndpoints& endpoints_;
   WireBytes backlog_;
   TokenBucket urgent_limit_;
   TokenBucket token_limit_;  // At the lower `max_rate` of the two ends.

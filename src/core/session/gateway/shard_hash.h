@@ -1,6 +1,7 @@
 #pragma once
 
-// Selects a session's shard. gateway/shard_steering.cc repeats this in classic BPF, which has only 32-bit operations.
+// Selects a session's shard. gateway/data_plane/shard_steering.cc repeats this in classic BPF, which has only 32-bit
+// operations.
 
 #include <array>
 

@@ -47,7 +47,7 @@ constexpr double kUrgentProbeCount = 60;
 constexpr Duration kCongestionTimeout = 900ms;
 constexpr int kMinCongestingSessionCount = 4;
 
-/// The pause between comparisons within kProbationDuration of excess loss.
+/// The pause between comparisons within kRecheckDuration of excess loss.
 constexpr Duration kConfirmationDelay = 3s;
 /// Otherwise, the pause is this multiple of its duration.
 constexpr int kComparisonPauseFactor = 10;
@@ -88,7 +88,7 @@ bool UplinkLossDetector::add_sample(SampleSourceId source_id, const PathLossSamp
   }
   const double rise = update_losses(sample, now);
   if (!comparison_) {
-    const bool is_lossy = now < probation_end_time_ || directions_[lossy_direction_].past_losses[0] >= kHarmfulLoss;
+    const bool is_lossy = now < recheck_end_time_ || directions_[lossy_direction_].past_losses[0] >= kHarmfulLoss;
     if ((rise >= kSuspiciousLoss && !has_excess_loss_) || (is_lossy && now >= repetition_time_))
       comparison_ = Comparison{.start_time = now, .min_end_time = now + kMinComparisonDuration};
     return false;
@@ -98,7 +98,7 @@ bool UplinkLossDetector::add_sample(SampleSourceId source_id, const PathLossSamp
   comparison_->congestion_balance += sample.may_be_congested ? lost_count : -lost_count;
   const bool is_conclusive = update_evidence(*comparison_, counts, session_count, now);
   if (comparison_->evidence[PathDirection::downstream] == 0) comparison_->congestion_balance = 0;
-  const bool is_confirmation = now < probation_end_time_ || comparison_->confirmation_time > now - kHealthWindow;
+  const bool is_confirmation = now < recheck_end_time_ || comparison_->confirmation_time > now - kHealthWindow;
   if (is_conclusive && !is_confirmation && comparison_->congestion_balance > 0 &&
       session_count >= kMinCongestingSessionCount) {
     comparison_->evidence = {};
@@ -108,7 +108,7 @@ bool UplinkLossDetector::add_sample(SampleSourceId source_id, const PathLossSamp
   }
   has_excess_loss_ = is_conclusive;
   if (has_excess_loss_) {
-    probation_end_time_ = now + kProbationDuration;
+    recheck_end_time_ = now + kRecheckDuration;
   } else {
     if (comparison_->probe_count < kMinComparedProbeCount || rise >= kElevatedLoss || now < comparison_->min_end_time) {
       return false;
@@ -116,9 +116,9 @@ bool UplinkLossDetector::add_sample(SampleSourceId source_id, const PathLossSamp
     // A comparison explains only the loss that it has seen.
     if (directions_[lossy_direction_].past_losses[0] >= kSuspiciousLoss)
       repetition_time_ = now + std::min((now - comparison_->start_time) * kComparisonPauseFactor, kMaxComparisonPause);
-    if (now >= probation_end_time_) ++false_alarm_count_;
+    if (now >= recheck_end_time_) ++false_alarm_count_;
   }
-  if (now < probation_end_time_) repetition_time_ = now + kConfirmationDelay;
+  if (now < recheck_end_time_) repetition_time_ = now + kConfirmationDelay;
   comparison_.reset();
   return has_excess_loss_;
 }

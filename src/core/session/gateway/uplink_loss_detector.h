@@ -9,7 +9,7 @@
 namespace vuora {
 
 /// For this long after its last evidence of a fault, a gateway keeps testing itself and accepts no balancing move.
-inline constexpr Duration kProbationDuration = 20s;
+inline constexpr Duration kRecheckDuration = 20s;
 
 /// What one client connection has counted since its previous sample.
 struct PathLossSample {
@@ -71,7 +71,7 @@ class UplinkLossDetector {
   Timestamp history_time_ = Timestamp::min();  // When `past_losses` next advances.
   std::optional<Comparison> comparison_;
   Timestamp repetition_time_ = Timestamp::min();  // From when unchanged loss starts another comparison.
-  Timestamp probation_end_time_ = Timestamp::min();
+  Timestamp recheck_end_time_ = Timestamp::min();
   bool has_excess_loss_ = false;  // The result of the last comparison.
   double false_alarm_count_ = 0;  // Recent comparisons that found nothing. It decays.
 };

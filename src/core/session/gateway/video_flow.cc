@@ -81,7 +81,7 @@ void append_notice(std::vector<LossNotice>& notices, const LossNotice& notice) {
 
 }  // namespace
 
-VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection,
+VideoFlow::VideoFlow(ShardContext& context, EndpointStream& desktop, ClientConnection& connection,
                      const SessionAccount& account, const Activate& request, WireRate max_rate, Timestamp now)
     : context_(context),
       desktop_(desktop),
@@ -585,7 +585,7 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
   constexpr Duration kPathBurstDuration = 4ms;
   const PathStatus& path = connection_.get_path().get_status();
   const WireRate share = share_.get_fair_share(state.weight);
-  const WireRate storm_share = share_.get_storm_share(state.weight);
+  const WireRate contended_share = share_.get_contended_share(state.weight);
   state.backlog = started_size + queue_.get_size();
   state.path_burst_size = path.drain_rate * kPathBurstDuration;
   state.ingest_delay = ingest_delay_ - min_ingest_delay_ + limiter_.get_frame_delay();
@@ -595,12 +595,12 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
     const WireRate rate = get_planned_rate();
     state.frame = {started_size, queue_.get_started_deadline(), rate, keyframe_timing_.has_large_keyframes(rate, now)};
   }
-  if (path.drain_rate < std::min(share_.get_service_rate(state.weight), storm_share * 2) * kMaxSlowPathRatio) {
+  if (path.drain_rate < std::min(share_.get_service_rate(state.weight), contended_share * 2) * kMaxSlowPathRatio) {
     state.flow_class = FlowClass::path_limited;
     state.is_path_under_share = path.pacing_rate < share;
   } else if (encoder_.get_offered_rate() > encoder_.subtract_messages(share)) {
     state.flow_class = FlowClass::overloaded;
-  } else if (share_.is_overloaded() && encoder_.is_light(storm_share)) {
+  } else if (share_.is_overloaded() && encoder_.is_light(contended_share)) {
     state.flow_class = FlowClass::light;
   }
 }

@@ -5,10 +5,10 @@
 #include "core/scheduler/service_meter.h"
 #include "core/session/gateway/bottleneck.h"
 #include "core/session/gateway/encoder_control.h"
+#include "core/session/gateway/endpoint_stream.h"
 #include "core/session/gateway/flow_limiter.h"
 #include "core/session/gateway/keyframe_size_monitor.h"
 #include "core/session/gateway/monitor_recovery.h"
-#include "core/session/gateway/peer_stream.h"
 #include "core/session/gateway/repeated_messages.h"
 #include "core/session/gateway/session_account.h"
 #include "core/session/gateway/start_delay.h"
@@ -21,7 +21,7 @@ inline constexpr WireRate kUnlimitedRate{std::numeric_limits<double>::infinity()
 class VideoFlow final : private FrameQueue::Observer, private PathSender::Observer {
  public:
   /// Activates `connection`. It, `desktop` and `account` must outlive the flow.
-  VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection, const SessionAccount& account,
+  VideoFlow(ShardContext& context, EndpointStream& desktop, ClientConnection& connection, const SessionAccount& account,
             const Activate& request, WireRate max_rate, Timestamp now);
 
   /// `body` points into `storage`. Returns false if the frame is malformed or out of order.
@@ -143,7 +143,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   }
 
   ShardContext& context_;
-  PeerStream& desktop_;
+  EndpointStream& desktop_;
   ClientConnection& connection_;
   const SessionAccount& account_;
   FlowShare share_;

@@ -30,10 +30,10 @@ TEST(MaxMinTest, StormShareEqualsLevelAfterHalfOfEqualFlowsBecomeBacklogged) {
   const WireRate capacity = WireRate::from_mbps(1'000);
   std::vector<FlowDemand> demands(
       100, {.rate = WireRate::from_mbps(8), .weight = 2, .offered_rate = WireRate::from_mbps(8)});
-  const WireRate estimate = estimate_storm_share_per_weight(demands, capacity);
+  const WireRate estimate = estimate_contended_share_per_weight(demands, capacity);
   for (FlowDemand& demand : std::span(demands).first(50)) demand.rate = capacity;
   EXPECT_NEAR(estimate.to_mbps(), compute_share_per_weight(demands, capacity).to_mbps(), 1e-6);
-  EXPECT_EQ(estimate_storm_share_per_weight({}, capacity), capacity);
+  EXPECT_EQ(estimate_contended_share_per_weight({}, capacity), capacity);
 }
 
 TEST(MaxMinTest, ReservesOnlyTheMessagesBeyondTheirFlowsShare) {

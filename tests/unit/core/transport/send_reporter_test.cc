@@ -45,7 +45,7 @@ TEST_F(SendReporterTest, PreviousFrameKeepsProbeRateAfterPause) {
   EXPECT_THAT(mbps_by_frame_, ElementsAre(Pair(0, 24), Pair(1, 32)));
 }
 
-// Expected to fail: journal/bug-probe-raises-recorded-pacing-rate.md.
+// Expected to fail: journal/bugs/probe-raises-recorded-pacing-rate.md.
 TEST_F(SendReporterTest, FrameBeforePauseHasItsOwnRate) {
   report_next_frame(2s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mbps_by_frame_[0], 8), "mbps_by_frame_");

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <set>
 
-#include "core/session/endpoint/gateway_ranking.h"
+#include "core/session/endpoint/common/gateway_ranking.h"
 #include "support/inline_scenario.h"
 
 namespace vuora {

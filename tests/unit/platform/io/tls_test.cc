@@ -228,7 +228,7 @@ TEST(HandshakeEvictionOrderTest, SelectsOldestOfLargestSourceAndPrefersUnverifie
   }
 }
 
-// Expected to fail: journal/bug-token-holder-poses-as-gateway.md.
+// Expected to fail: journal/bugs/token-holder-poses-as-gateway.md.
 TEST(TlsTest, ClientRefusesServerThatHasOnlyItsToken) {
   const auto sockets = open_socket_pair();
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
@@ -258,7 +258,7 @@ TEST(TlsTest, ClientRefusesServerThatHasOnlyItsToken) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_server_accepted), "is_server_accepted");
 }
 
-// Expected to fail: journal/bug-cleartext-identifiers.md.
+// Expected to fail: journal/bugs/cleartext-identifiers.md.
 TEST(TlsTest, ClientHelloHidesSessionId) {
   const bool is_session_id_readable =
       read_client_hello_claims(create_client_hello(issue_test_token())).value_or(TokenClaims{}).session_id ==

@@ -1,4 +1,4 @@
-#include "core/session/endpoint/audio_receiver.h"
+#include "core/session/endpoint/common/audio_receiver.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "core/session/endpoint/clock_offset.h"
+#include "core/session/endpoint/common/clock_offset.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 #include <random>
 #include <vector>
 
-#include "core/session/endpoint/unslewed_clock.h"
+#include "core/session/endpoint/common/unslewed_clock.h"
 
 namespace vuora {
 namespace {

@@ -1,8 +1,8 @@
-#include "core/session/endpoint/connection_set.h"
+#include "core/session/endpoint/common/connection_set.h"
 
 #include <gtest/gtest.h>
 
-#include "core/session/endpoint/client_side_connection.h"
+#include "core/session/endpoint/client/client_side_connection.h"
 
 namespace vuora {
 namespace {

@@ -2,8 +2,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "core/base/error.h"
+#include "core/session/endpoint/common/gateway_connection.h"
 #include "core/session/endpoint/fake_fleet.h"
-#include "core/session/endpoint/gateway_connection.h"
 #include "core/session/endpoint/recording_observers.h"
 
 namespace vuora {
@@ -40,7 +40,8 @@ class DesktopSessionTest : public testing::Test {
 
   void send_from_client(std::size_t rank, const ClientToDesktop& message) {
     Encoder encoder;
-    get_ranked_gateway(rank).outbox.emplace_back(PeerMessage{PeerChannel::control, encoder.encode_message(message)});
+    get_ranked_gateway(rank).outbox.emplace_back(
+        EndToEndMessage{EndToEndChannel::control, encoder.encode_message(message)});
     run_for(5ms);
   }
 

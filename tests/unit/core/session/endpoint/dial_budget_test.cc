@@ -1,4 +1,4 @@
-#include "core/session/endpoint/dial_budget.h"
+#include "core/session/endpoint/common/dial_budget.h"
 
 #include <gtest/gtest.h>
 

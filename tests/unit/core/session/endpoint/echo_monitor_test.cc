@@ -1,8 +1,8 @@
-#include "core/session/endpoint/echo_monitor.h"
+#include "core/session/endpoint/common/echo_monitor.h"
 
 #include <gtest/gtest.h>
 
-#include "core/session/endpoint/echo_loss_counter.h"
+#include "core/session/endpoint/client/echo_loss_counter.h"
 
 namespace vuora {
 namespace {

@@ -23,13 +23,13 @@ void close_connections(FakeGateway& gateway, const Close& close) {
   gateway.outbox.emplace_back(close);
 }
 
-void answer_session_end(FakeGateway& gateway, const PeerMessage& peer_message) {
-  const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>().value();
+void answer_session_end(FakeGateway& gateway, const EndToEndMessage& end_to_end_message) {
+  const auto message = Decoder(end_to_end_message.payload).decode_value<DesktopToClient>().value();
   const auto* end = std::get_if<SessionEnd>(&message);
   if (end == nullptr) return;
   gateway.end_index = end->end_index;
   const ClientToDesktop answer = ClientEnd{gateway.client.value().instance_id};
-  gateway.outbox.emplace_back(PeerMessage{PeerChannel::reliable, gateway.encoder.encode_message(answer)});
+  gateway.outbox.emplace_back(EndToEndMessage{EndToEndChannel::reliable, gateway.encoder.encode_message(answer)});
 }
 
 }  // namespace
@@ -174,7 +174,7 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
         gateway.client.reset();
       },
       [&](const LossNotice& notice) { gateway.notices.push_back(notice); },
-      [&](const PeerMessage& message) { handle_peer_message(gateway, message); },
+      [&](const EndToEndMessage& message) { handle_end_to_end_message(gateway, message); },
       [](const DeferredMessage& /*message*/) {},
       [](const OpenMonitors& /*message*/) {},
       [](const SuspendFlow& /*message*/) {},
@@ -188,19 +188,19 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
   std::visit(handle_message, decoder.decode_value<DesktopToGateway>().value());
 }
 
-void FakeFleet::handle_peer_message(FakeGateway& gateway, const PeerMessage& message) {
-  if (message.channel == PeerChannel::key_share) {
+void FakeFleet::handle_end_to_end_message(FakeGateway& gateway, const EndToEndMessage& message) {
+  if (message.channel == EndToEndChannel::key_share) {
     desktop_key_share_ = std::get<KeyShare>(Decoder(message.payload).decode_value<DesktopToClient>().value());
     gateway.has_desktop_key_share = true;
   }
   answer_session_end(gateway, message);
 }
 
-PeerCipher& FakeFleet::get_client_cipher(std::uint64_t instance_id) {
-  PeerCipher& cipher =
+EndToEndCipher& FakeFleet::get_client_cipher(std::uint64_t instance_id) {
+  EndToEndCipher& cipher =
       client_ciphers_.try_emplace(instance_id, session_id_, Role::client, instance_id, broker_secret).first->second;
-  if (!cipher.add_peer(desktop_key_share_)) throw std::logic_error("the desktop's key share is invalid");
-  cipher.select_peer(desktop_key_share_.instance_id);
+  if (!cipher.add_counterpart(desktop_key_share_)) throw std::logic_error("the desktop's key share is invalid");
+  cipher.select_counterpart(desktop_key_share_.instance_id);
   return cipher;
 }
 
@@ -210,7 +210,7 @@ void FakeFleet::send_key_share(FakeGateway& gateway, DesktopSession& session) {
   if (std::exchange(gateway.key_share_instance_id, instance_id) == instance_id) return;
   Encoder encoder;
   const ClientToDesktop share = get_client_cipher(instance_id).get_key_share();
-  const GatewayToDesktop message = PeerMessage{PeerChannel::key_share, encoder.encode_message(share)};
+  const GatewayToDesktop message = EndToEndMessage{EndToEndChannel::key_share, encoder.encode_message(share)};
   session.handle_stream_message(gateway.connection_handle, Encoder().encode_message(message), now_);
 }
 

@@ -5,8 +5,8 @@
 
 #include "core/protocol/codec.h"
 #include "core/protocol/frame.h"
-#include "core/session/endpoint/desktop_session.h"
-#include "core/session/endpoint/peer_cipher.h"
+#include "core/session/endpoint/common/end_to_end_cipher.h"
+#include "core/session/endpoint/desktop/desktop_session.h"
 
 namespace vuora {
 
@@ -18,7 +18,7 @@ struct FakeGateway {
   Availability availability = Availability::available;
   std::optional<AttachedClient> client;  // `instance_age` is the age at time 0.
   std::deque<GatewayToDesktop> outbox;
-  Encoder encoder;  // Owns the payload of a PeerMessage in `outbox`.
+  Encoder encoder;  // Owns the payload of a EndToEndMessage in `outbox`.
 
   int dial_count = 0;
   std::vector<Activate> activations;
@@ -52,7 +52,7 @@ class FakeFleet : public EndpointIo {
   void skip_time(Duration duration) { now_ += duration; }
   void run_session(DesktopSession& session, Duration duration);
   /// Returns the cipher of a client instance. The desktop must have sent its key share.
-  [[nodiscard]] PeerCipher& get_client_cipher(std::uint64_t instance_id);
+  [[nodiscard]] EndToEndCipher& get_client_cipher(std::uint64_t instance_id);
 
   void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
                        DialRequest request) override;
@@ -69,7 +69,7 @@ class FakeFleet : public EndpointIo {
   [[nodiscard]] Referral refer_session(const ReferralRequest& request) const;
   void run_gateway(GatewayId gateway_id, DesktopSession& session);
   void handle_record(GatewayId gateway_id, ByteView record);
-  void handle_peer_message(FakeGateway& gateway, const PeerMessage& message);
+  void handle_end_to_end_message(FakeGateway& gateway, const EndToEndMessage& message);
   void send_key_share(FakeGateway& gateway, DesktopSession& session);
   void send_update(FakeGateway& gateway) const;
 
@@ -77,7 +77,7 @@ class FakeFleet : public EndpointIo {
   Timestamp now_;
   SessionId session_id_ = 0;
   KeyShare desktop_key_share_;
-  std::map<std::uint64_t, PeerCipher> client_ciphers_;
+  std::map<std::uint64_t, EndToEndCipher> client_ciphers_;
 };
 
 }  // namespace vuora

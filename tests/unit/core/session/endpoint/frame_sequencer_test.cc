@@ -1,4 +1,4 @@
-#include "core/session/endpoint/frame_sequencer.h"
+#include "core/session/endpoint/client/frame_sequencer.h"
 
 #include <gmock/gmock.h>
 

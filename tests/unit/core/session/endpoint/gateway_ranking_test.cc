@@ -1,4 +1,4 @@
-#include "core/session/endpoint/gateway_ranking.h"
+#include "core/session/endpoint/common/gateway_ranking.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "core/session/endpoint/handover_queue.h"
+#include "core/session/endpoint/common/handover_queue.h"
 
 #include <gmock/gmock.h>
 

@@ -5,8 +5,8 @@
 #include <random>
 
 #include "core/protocol/codec.h"
-#include "core/session/endpoint/input_receiver.h"
-#include "core/session/endpoint/input_sender.h"
+#include "core/session/endpoint/client/input_sender.h"
+#include "core/session/endpoint/desktop/input_receiver.h"
 #include "core/session/endpoint/recording_observers.h"
 
 namespace vuora {

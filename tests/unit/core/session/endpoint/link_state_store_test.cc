@@ -1,9 +1,9 @@
-#include "core/session/endpoint/link_state_store.h"
+#include "core/session/endpoint/client/link_state_store.h"
 
 #include <gtest/gtest.h>
 
-#include "core/session/endpoint/frame_position_store.h"
-#include "core/session/endpoint/reserved_value.h"
+#include "core/session/endpoint/common/reserved_value.h"
+#include "core/session/endpoint/desktop/frame_position_store.h"
 
 namespace vuora {
 namespace {

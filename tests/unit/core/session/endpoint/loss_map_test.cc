@@ -1,4 +1,4 @@
-#include "core/session/endpoint/loss_map.h"
+#include "core/session/endpoint/common/loss_map.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "core/session/endpoint/overload_monitor.h"
+#include "core/session/endpoint/common/overload_monitor.h"
 
 #include <gtest/gtest.h>
 

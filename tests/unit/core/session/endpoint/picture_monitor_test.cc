@@ -1,4 +1,4 @@
-#include "core/session/endpoint/picture_monitor.h"
+#include "core/session/endpoint/client/picture_monitor.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/session/endpoint/client_session.h"
-#include "core/session/endpoint/desktop_session.h"
+#include "core/session/endpoint/client/client_session.h"
+#include "core/session/endpoint/desktop/desktop_session.h"
 
 namespace vuora {
 

@@ -1,4 +1,4 @@
-#include "core/session/endpoint/reliable_channels.h"
+#include "core/session/endpoint/common/reliable_channels.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 #include "core/base/error.h"
 #include "core/protocol/codec.h"
 #include "core/protocol/frame.h"
-#include "core/session/endpoint/peer_messages.h"
+#include "core/session/endpoint/common/end_to_end_messages.h"
 
 namespace vuora {
 namespace {

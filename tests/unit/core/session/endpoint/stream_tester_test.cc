@@ -1,4 +1,4 @@
-#include "core/session/endpoint/stream_tester.h"
+#include "core/session/endpoint/desktop/stream_tester.h"
 
 #include <gtest/gtest.h>
 

@@ -1,18 +1,18 @@
-// Both tests are expected to fail: journal/bug-gateway-poses-as-end.md.
+// Both tests are expected to fail: journal/bugs/gateway-poses-as-end.md.
 
 #include <gtest/gtest-spi.h>
 
+#include "core/session/endpoint/common/end_to_end_cipher.h"
 #include "core/session/endpoint/fake_fleet.h"
-#include "core/session/endpoint/peer_cipher.h"
 #include "core/session/endpoint/recording_observers.h"
 
 namespace vuora {
 namespace {
 
 TEST(UntrustedGatewayTest, EndWithoutBrokerSecretRefusesKeyShareOfGateway) {
-  PeerCipher desktop(5, Role::desktop, 1, {});
-  const PeerCipher gateway(5, Role::client, 2, {});
-  const bool is_share_accepted = desktop.add_peer(gateway.get_key_share());
+  EndToEndCipher desktop(5, Role::desktop, 1, {});
+  const EndToEndCipher gateway(5, Role::client, 2, {});
+  const bool is_share_accepted = desktop.add_counterpart(gateway.get_key_share());
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_share_accepted), "is_share_accepted");
 }
 

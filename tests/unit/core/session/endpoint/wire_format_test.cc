@@ -11,7 +11,7 @@
 #include "core/protocol/codec.h"
 #include "core/protocol/frame.h"
 #include "core/protocol/hex.h"
-#include "core/session/endpoint/peer_messages.h"
+#include "core/session/endpoint/common/end_to_end_messages.h"
 #include "core/transport/feedback.h"
 
 namespace vuora {

@@ -26,13 +26,13 @@ class AdmissionTest : public testing::Test {
 
   /// Submits frames on the desktop of `sender` for 4 s, and returns how many the client of `receiver` showed.
   std::size_t count_shown_frames(TestSession& sender, TestSession& receiver) {
-    receiver.client_peer.frame_latencies.clear();
+    receiver.client_endpoint.frame_latencies.clear();
     for (int step = 0; step < 4'000; ++step) {
       if (step % 20 == 0) sender.submit_frame(1'000, gateway_.get_time());
-      receiver.client_peer.capture_times.resize(sender.client_peer.capture_times.size());
+      receiver.client_endpoint.capture_times.resize(sender.client_endpoint.capture_times.size());
       gateway_.run_step(1ms);
     }
-    return receiver.client_peer.frame_latencies.size();
+    return receiver.client_endpoint.frame_latencies.size();
   }
 
   static constexpr PolicyVersion kFirstVersion{};
@@ -44,8 +44,8 @@ TEST_F(AdmissionTest, TokenFromAfterAnEndClosesTheEndedSession) {
   TestSession& ended = start_session("acme", kFirstVersion);
   TestSession& client = gateway_.add_endpoints({create_token(Role::client, "acme", kVersionAfterEnd)});
   EXPECT_EQ(count_shown_frames(ended, client), 0U);
-  EXPECT_EQ(ended.desktop_peer.last_event.cause, "session_ended");
-  EXPECT_EQ(ended.client_peer.last_event.cause, "session_ended");
+  EXPECT_EQ(ended.desktop_endpoint.last_event.cause, "session_ended");
+  EXPECT_EQ(ended.client_endpoint.last_event.cause, "session_ended");
   TestSession& desktop = gateway_.add_endpoints({create_token(Role::desktop, "acme", kVersionAfterEnd)});
   EXPECT_GT(count_shown_frames(desktop, client), 0U);
 }
@@ -56,7 +56,8 @@ TEST_F(AdmissionTest, EndedTokenDoesNotTakeOverTheNextSession) {
     for (const auto& version : {std::optional(kFirstVersion), std::optional<PolicyVersion>()}) {
       const TestSession& ended = gateway_.add_endpoints({create_token(role, "acme", version)});
       EXPECT_EQ(count_shown_frames(session, session), 200U);
-      EXPECT_EQ((role == Role::client ? ended.client_peer : ended.desktop_peer).last_event.cause, "session_ended");
+      EXPECT_EQ((role == Role::client ? ended.client_endpoint : ended.desktop_endpoint).last_event.cause,
+                "session_ended");
     }
   }
 }
@@ -65,7 +66,7 @@ TEST_F(AdmissionTest, ClientOfAnotherAccountDoesNotJoin) {
   TestSession& session = start_session("alice", kFirstVersion);
   TestSession& other = gateway_.add_endpoints({create_token(Role::client, "bob", kFirstVersion)});
   EXPECT_EQ(count_shown_frames(session, other), 0U);
-  EXPECT_EQ(other.client_peer.last_event.state, SessionState::refused);
+  EXPECT_EQ(other.client_endpoint.last_event.state, SessionState::refused);
   EXPECT_EQ(count_shown_frames(session, session), 200U);
 }
 
@@ -87,8 +88,9 @@ TEST_F(AdmissionTest, JoinsATokenThatWasIssuedAfterTheEndsEntryWasDeleted) {
 TEST_F(AdmissionTest, ClosesTheSessionsOfAKeyWhoseIdHasANewSecret) {
   TestSession& session = start_session("acme", kFirstVersion);
   gateway_.get_policy().keys.front().secret = {8};
-  for (int step = 0; step < 1'100 && session.desktop_peer.renewal_request_count == 0; ++step) gateway_.run_step(1ms);
-  EXPECT_EQ(session.desktop_peer.renewal_request_count, 1);
+  for (int step = 0; step < 1'100 && session.desktop_endpoint.renewal_request_count == 0; ++step)
+    gateway_.run_step(1ms);
+  EXPECT_EQ(session.desktop_endpoint.renewal_request_count, 1);
   EXPECT_GT(gateway_.get_status().counters.rejection_counts[Rejection::access_denied], 0U);
 }
 
@@ -116,7 +118,7 @@ TEST_F(AdmissionTest, RepeatedRenewalsAtHalfLifeNeverLetATokenExpire) {
     gateway_.run_step(1ms);
   };
   for (int renewal_count = 0; renewal_count < 4; ++renewal_count) {
-    while (session.client_peer.renewal_request_count == renewal_count && wall_time < claims.expiry_time) run_step();
+    while (session.client_endpoint.renewal_request_count == renewal_count && wall_time < claims.expiry_time) run_step();
     ASSERT_LE(abs(wall_time - (claims.issue_time + (kLifetime / 2))), 200ms) << renewal_count;
     const Token token = issue_client_token();
     constexpr Duration kDeliveryTime = 20ms;
@@ -124,7 +126,7 @@ TEST_F(AdmissionTest, RepeatedRenewalsAtHalfLifeNeverLetATokenExpire) {
     session.client->renew_token(token, kDeliveryTime, gateway_.get_time());
   }
   EXPECT_GT(count_shown_frames(session, session), 0U);
-  EXPECT_EQ(session.desktop_peer.last_event.cause, "session_start");
+  EXPECT_EQ(session.desktop_endpoint.last_event.cause, "session_start");
   EXPECT_EQ(gateway_.get_status().counters.rejection_counts[Rejection::access_denied], 0U);
 }
 
@@ -138,8 +140,8 @@ TEST_F(AdmissionTest, RequestsRenewalsUntilItHasATokenOfTheNewKey) {
   gateway_.get_policy().keys.push_back(kRotatedKey);
   gateway_.get_policy().remaining_key_lifetime = 3s;
   EXPECT_EQ(count_shown_frames(session, session), 200U);
-  EXPECT_EQ(session.desktop_peer.renewal_request_count, 0);
-  EXPECT_EQ(session.client_peer.renewal_request_count, 2);
+  EXPECT_EQ(session.desktop_endpoint.renewal_request_count, 0);
+  EXPECT_EQ(session.client_endpoint.renewal_request_count, 2);
 
   session.client->renew_token(issue_token(kRotatedKey, create_token(Role::client, "acme", kFirstVersion).claims),
                               gateway_.get_time());
@@ -195,7 +197,7 @@ TEST_F(AdmissionTest, StatusKeepsTheAccountAfterTheDesktopReconnectsWithoutIt) {
   TestSession& session = start_session("acme", kFirstVersion);
   session.desktop->renew_token(create_token(Role::desktop, "", kFirstVersion), gateway_.get_time());
   EXPECT_EQ(count_shown_frames(session, session), 200U);
-  gateway_.reset_stream(session.desktop_peer.stream_id);
+  gateway_.reset_stream(session.desktop_endpoint.stream_id);
   EXPECT_GT(count_shown_frames(session, session), 0U);
   EXPECT_EQ(gateway_.get_status().sessions.at(0).account, "acme");
 }

@@ -18,7 +18,7 @@ SessionCost measure_static_screens(int session_count) {
     for (int step = 0; step < duration / 1ms; ++step) {
       for (TestSession* session : sessions) {
         if (step % 16 == 0)
-          session->submit_frame(session->desktop_peer.has_keyframe_grant ? 5'000 : 0, gateway.get_time());
+          session->submit_frame(session->desktop_endpoint.has_keyframe_grant ? 5'000 : 0, gateway.get_time());
       }
       gateway.run_step(1ms);
     }
@@ -28,14 +28,15 @@ SessionCost measure_static_screens(int session_count) {
   WireBytes client_size;
   gateway.filter_packet = [&](const TestPacket& packet) {
     ++message_count;
-    if (std::ranges::any_of(
-            sessions, [&](const TestSession* session) { return packet.stream_id == session->client_peer.stream_id; }))
+    if (std::ranges::any_of(sessions, [&](const TestSession* session) {
+          return packet.stream_id == session->client_endpoint.stream_id;
+        }))
       client_size += compute_wire_size(packet.bytes.size() + kAeadTagSize, IpVersion::v4);
     return true;
   };
   run_static_screen(40s);
 
-  EXPECT_FALSE(sessions.front()->client_peer.frame_latencies.empty());
+  EXPECT_FALSE(sessions.front()->client_endpoint.frame_latencies.empty());
   return {message_count / 40.0 / session_count, (client_size / Duration{40s}).to_mbps() * 1'000 / session_count};
 }
 

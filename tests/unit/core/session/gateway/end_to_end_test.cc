@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "core/base/error.h"
-#include "core/session/endpoint/peer_cipher.h"
+#include "core/session/endpoint/common/end_to_end_cipher.h"
+#include "core/session/endpoint/common/reliable_channels.h"
 #include "core/session/endpoint/recording_observers.h"
-#include "core/session/endpoint/reliable_channels.h"
 #include "core/session/gateway/test_gateway.h"
 #include "core/transport/feedback.h"
 
@@ -111,12 +111,14 @@ class EndToEndTest : public testing::Test {
     for (TestPacket& packet : std::exchange(held_packets_, {})) gateway_.send_packet(std::move(packet));
   }
 
-  /// Returns the PeerMessage in a stream packet from the gateway to `receiver`.
+  /// Returns the EndToEndMessage in a stream packet from the gateway to `receiver`.
   template <typename Variant>
-  static std::optional<PeerMessage> find_peer_message(const TestPacket& packet, const TestPeer& receiver) {
+  static std::optional<EndToEndMessage> find_end_to_end_message(const TestPacket& packet,
+                                                                const TestEndpoint& receiver) {
     if (packet.is_to_gateway || packet.is_datagram || packet.stream_id != receiver.stream_id) return std::nullopt;
     const Variant message = Decoder(packet.bytes).decode_value<Variant>().value();
-    return std::holds_alternative<PeerMessage>(message) ? std::optional(std::get<PeerMessage>(message)) : std::nullopt;
+    return std::holds_alternative<EndToEndMessage>(message) ? std::optional(std::get<EndToEndMessage>(message))
+                                                            : std::nullopt;
   }
 
   [[nodiscard]] Timestamp get_time() const { return gateway_.get_time(); }
@@ -126,10 +128,10 @@ class EndToEndTest : public testing::Test {
   TestGateway gateway_{{.scheduler = {.uplink_rate = WireRate::from_mbps(100)}}};
   RecordingDesktop desktop_events_;
   RecordingClient client_events_;
-  std::deque<TestPeer> sockets_;
+  std::deque<TestEndpoint> sockets_;
   std::vector<std::unique_ptr<Endpoint>> endpoints_;
-  TestPeer* desktop_io_ = nullptr;
-  TestPeer* client_io_ = nullptr;
+  TestEndpoint* desktop_io_ = nullptr;
+  TestEndpoint* client_io_ = nullptr;
   DesktopSession* desktop_ = nullptr;
   ClientSession* client_ = nullptr;
   std::vector<TestPacket> held_packets_;
@@ -179,12 +181,13 @@ TEST_F(EndToEndTest, RefusesDifferentSecretsUntilTheRightClientConnects) {
 
 TEST_F(EndToEndTest, SecretStopsGatewayThatSubstitutesItsOwnKey) {
   gateway_.filter_packet = [this](TestPacket& packet) {
-    const auto message = find_peer_message<GatewayToDesktop>(packet, *desktop_io_);
-    if (!message || message->channel != PeerChannel::key_share) return true;
+    const auto message = find_end_to_end_message<GatewayToDesktop>(packet, *desktop_io_);
+    if (!message || message->channel != EndToEndChannel::key_share) return true;
     const auto share = std::get<KeyShare>(Decoder(message->payload).decode_value<ClientToDesktop>().value());
-    const ClientToDesktop forged = PeerCipher(1, Role::client, share.instance_id, {}).get_key_share();
+    const ClientToDesktop forged = EndToEndCipher(1, Role::client, share.instance_id, {}).get_key_share();
     packet.bytes.clear();
-    encode_value(GatewayToDesktop{PeerMessage{PeerChannel::key_share, Encoder().encode_message(forged)}}, packet.bytes);
+    encode_value(GatewayToDesktop{EndToEndMessage{EndToEndChannel::key_share, Encoder().encode_message(forged)}},
+                 packet.bytes);
     return true;
   };
   start_session("secret");
@@ -196,8 +199,9 @@ TEST_F(EndToEndTest, SecretStopsGatewayThatSubstitutesItsOwnKey) {
 }
 
 TEST_F(EndToEndTest, KeepsFramesThatOvertakeTheKeyShare) {
-  hold_packets(
-      [this](const TestPacket& packet) { return find_peer_message<GatewayToClient>(packet, *client_io_).has_value(); });
+  hold_packets([this](const TestPacket& packet) {
+    return find_end_to_end_message<GatewayToClient>(packet, *client_io_).has_value();
+  });
   start_session();
   submit_frame("second", submit_frame("first"));
   EXPECT_THAT(client_events_.outcomes, IsEmpty());
@@ -209,7 +213,7 @@ TEST_F(EndToEndTest, KeepsFramesThatOvertakeTheKeyShare) {
 
 TEST_F(EndToEndTest, DefersFirstGrantUntilTheKeyShareArrives) {
   hold_packets([this](const TestPacket& packet) {
-    return find_peer_message<GatewayToDesktop>(packet, *desktop_io_).has_value();
+    return find_end_to_end_message<GatewayToDesktop>(packet, *desktop_io_).has_value();
   });
   start_session();
   EXPECT_THAT(desktop_events_.grants, IsEmpty());
@@ -253,8 +257,8 @@ TEST_F(EndToEndTest, RestartOfEitherEndRenewsKeysAndResetsChannels) {
 TEST_F(EndToEndTest, DeliversAudioOnceAndAcceptsRestartedSource) {
   start_session();
   hold_packets([this](const TestPacket& packet) {
-    return find_peer_message<GatewayToDesktop>(packet, *desktop_io_).value_or(PeerMessage{}).channel ==
-           PeerChannel::audio;
+    return find_end_to_end_message<GatewayToDesktop>(packet, *desktop_io_).value_or(EndToEndMessage{}).channel ==
+           EndToEndChannel::audio;
   });
   for (int index = 0; index < 5; ++index) client_->send_audio({}, get_time());
   run_for(10ms);
@@ -384,8 +388,8 @@ TEST_F(EndToEndTest, CameraFramesHaveOneOutcomeEachAndRecoverAtKeyframe) {
 TEST_F(EndToEndTest, CameraFrameThatOutageDelaysIsLateAndStopsLaterOnes) {
   start_session();
   hold_packets([this](const TestPacket& packet) {
-    return find_peer_message<GatewayToDesktop>(packet, *desktop_io_).value_or(PeerMessage{}).channel ==
-           PeerChannel::bulk;
+    return find_end_to_end_message<GatewayToDesktop>(packet, *desktop_io_).value_or(EndToEndMessage{}).channel ==
+           EndToEndChannel::bulk;
   });
   client_->send_audio({}, get_time());
   client_->submit_camera_frame({view_as_bytes("delayed"), get_time(), true}, get_time());

@@ -14,7 +14,7 @@ class FrameCreditTest : public testing::Test {
     for (Duration time{}; time < duration; time += 250us) {
       for (TestSession* const session : {&session_, &other_session_}) {
         if (time % 40ms != 0ns) continue;
-        session->desktop_peer.has_keyframe_grant = true;
+        session->desktop_endpoint.has_keyframe_grant = true;
         session->submit_frame(kKeyframeSize, gateway_.get_time());
       }
       gateway_.run_step(250us);
@@ -23,7 +23,7 @@ class FrameCreditTest : public testing::Test {
 
   /// Returns whether the gateway takes `offer` for a protocol error.
   bool is_refused(const FrameOffer& offer) {
-    TestPacket packet{.stream_id = session_.desktop_peer.stream_id};
+    TestPacket packet{.stream_id = session_.desktop_endpoint.stream_id};
     encode_value(DesktopToGateway{offer}, packet.bytes);
     gateway_.send_packet(packet);
     gateway_.run_step(250us);
@@ -39,22 +39,22 @@ class FrameCreditTest : public testing::Test {
 TEST_F(FrameCreditTest, GatewayReadsOnlyTheKeyframesThatItSends) {
   std::size_t read_count = 0;
   gateway_.filter_packet = [&](const TestPacket& packet) {
-    if (packet.stream_id == session_.desktop_peer.stream_id && packet.bytes.size() >= kKeyframeSize) ++read_count;
+    if (packet.stream_id == session_.desktop_endpoint.stream_id && packet.bytes.size() >= kKeyframeSize) ++read_count;
     return true;
   };
-  session_.client_peer.frame_latencies.clear();
+  session_.client_endpoint.frame_latencies.clear();
   run_storm(2s);
-  EXPECT_GE(session_.client_peer.frame_latencies.size(), 20);
-  EXPECT_LE(read_count, session_.client_peer.frame_latencies.size() + 1);
+  EXPECT_GE(session_.client_endpoint.frame_latencies.size(), 20);
+  EXPECT_LE(read_count, session_.client_endpoint.frame_latencies.size() + 1);
 }
 
 TEST_F(FrameCreditTest, FlowRecoversAfterItsDesktopIgnoredRequests) {
   gateway_.filter_packet = [&](const TestPacket& packet) { return packet.bytes.size() < kKeyframeSize; };
   run_storm(400ms);
   gateway_.filter_packet = [](const TestPacket&) { return true; };
-  session_.client_peer.frame_latencies.clear();
+  session_.client_endpoint.frame_latencies.clear();
   run_storm(1s);
-  EXPECT_GE(session_.client_peer.frame_latencies.size(), 8);
+  EXPECT_GE(session_.client_endpoint.frame_latencies.size(), 8);
 }
 
 TEST_F(FrameCreditTest, RefusesOfferOfImpossibleSize) { EXPECT_TRUE(is_refused({{.index = 1'000}, {-1}})); }

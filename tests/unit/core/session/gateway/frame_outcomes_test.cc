@@ -7,9 +7,9 @@
 #include <ranges>
 #include <set>
 
-#include "core/session/endpoint/frame_position_store.h"
-#include "core/session/endpoint/peer_messages.h"
-#include "core/session/endpoint/record_store.h"
+#include "core/session/endpoint/common/end_to_end_messages.h"
+#include "core/session/endpoint/common/record_store.h"
+#include "core/session/endpoint/desktop/frame_position_store.h"
 #include "core/session/gateway/test_fleet.h"
 #include "core/transport/datagram_format.h"
 

@@ -8,7 +8,7 @@
 #include <numeric>
 #include <set>
 
-#include "core/session/endpoint/gateway_ranking.h"
+#include "core/session/endpoint/common/gateway_ranking.h"
 #include "core/session/gateway/test_fleet.h"
 
 namespace vuora {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/base/error.h"
-#include "core/session/endpoint/reliable_channels.h"
+#include "core/session/endpoint/common/reliable_channels.h"
 #include "core/session/gateway/test_fleet.h"
 
 namespace vuora {

@@ -51,7 +51,7 @@ TEST_F(SessionAccountTest, SessionLimitRefusesOnlyNewSessions) {
   add_session();
   measure_mbps();
   EXPECT_EQ(gateway_.get_status().active_session_count, 2U);
-  EXPECT_TRUE(sessions_.back()->client_peer.frame_latencies.empty());
+  EXPECT_TRUE(sessions_.back()->client_endpoint.frame_latencies.empty());
   gateway_.get_policy().account = {.name = "acme", .max_sessions = 3};
   add_session();
   measure_mbps();
@@ -67,7 +67,7 @@ TEST_F(SessionAccountTest, EndedSessionFreesItsSlot) {
   sessions_.front()->desktop->close_session(gateway_.get_time());
   sessions_.erase(sessions_.begin());
   measure_mbps();
-  EXPECT_FALSE(sessions_.back()->client_peer.frame_latencies.empty());
+  EXPECT_FALSE(sessions_.back()->client_endpoint.frame_latencies.empty());
 }
 
 }  // namespace

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "core/session/endpoint/peer_messages.h"
-#include "core/session/endpoint/reliable_channels.h"
+#include "core/session/endpoint/common/end_to_end_messages.h"
+#include "core/session/endpoint/common/reliable_channels.h"
 #include "core/session/gateway/test_fleet.h"
 
 namespace vuora {

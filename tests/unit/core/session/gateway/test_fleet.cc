@@ -30,7 +30,8 @@ void FleetEnd::open_connection(ConnectionHandle connection_handle, const std::st
 }
 
 void FleetEnd::close_connection(ConnectionHandle connection_handle) {
-  if (dials_.at(connection_handle).peer != nullptr) get_sockets(connection_handle).close_connection(connection_handle);
+  if (dials_.at(connection_handle).endpoint != nullptr)
+    get_sockets(connection_handle).close_connection(connection_handle);
   dials_.erase(connection_handle);
 }
 
@@ -41,7 +42,7 @@ void FleetEnd::send_stream_message(ConnectionHandle connection_handle, ByteView 
 std::size_t FleetEnd::get_unsent_size(ConnectionHandle connection_handle) const {
   const Dial& dial = dials_.at(connection_handle);
   std::size_t size = 0;
-  for (const auto& [time, packet] : fleet_.hosts_[dial.gateway_id].links[dial.peer->stream_id].packets) {
+  for (const auto& [time, packet] : fleet_.hosts_[dial.gateway_id].links[dial.endpoint->stream_id].packets) {
     if (packet.is_to_gateway && time < fleet_.get_time()) size += packet.bytes.size();
   }
   return size;
@@ -49,7 +50,7 @@ std::size_t FleetEnd::get_unsent_size(ConnectionHandle connection_handle) const 
 
 Duration FleetEnd::get_stream_silence(ConnectionHandle connection_handle) const {
   const Dial& dial = dials_.at(connection_handle);
-  const TestFleet::Link& link = fleet_.hosts_[dial.gateway_id].links[dial.peer->stream_id];
+  const TestFleet::Link& link = fleet_.hosts_[dial.gateway_id].links[dial.endpoint->stream_id];
   return fleet_.get_time() < link.stall_end_time ? fleet_.get_time() - link.stall_start_time : Duration{};
 }
 
@@ -82,7 +83,7 @@ TestFleet::TestFleet(GatewayId gateway_count, std::size_t max_sessions) {
         .read_wall_time = [this] { return WallTime{48h + get_time().time_since_epoch() + gateway_clock_error}; }});
     host.gateway.route_packet = [this, &host](TestPacket packet) {
       Link& link = host.links.at(packet.stream_id);
-      if (packet.is_datagram && !link.peer.is_tunnelled && is_blocked(host, link.end)) return;
+      if (packet.is_datagram && !link.endpoint.is_tunnelled && is_blocked(host, link.end)) return;
       link.packets.emplace_back(get_time() + link.delay, std::move(packet));
     };
   }
@@ -161,7 +162,7 @@ void TestFleet::reset_streams(GatewayId gateway_id) {
   Host& host = hosts_.at(gateway_id);
   for (Link& link : host.links) {
     link.packets.clear();
-    host.gateway.reset_stream(link.peer.stream_id);
+    host.gateway.reset_stream(link.endpoint.stream_id);
   }
 }
 
@@ -182,19 +183,19 @@ void TestFleet::run_end(FleetEnd& end) {
   if (get_time() >= end.endpoint_->get_next_timeout()) end.endpoint_->handle_timeout(get_time());
   if (!end.refusing_gateway_ids.empty()) {
     for (const auto& [connection_handle, dial] : std::map(end.dials_)) {
-      if (dial.peer != nullptr || !end.refusing_gateway_ids.contains(dial.gateway_id)) continue;
+      if (dial.endpoint != nullptr || !end.refusing_gateway_ids.contains(dial.gateway_id)) continue;
       end.endpoint_->handle_connection_failed(connection_handle, ConnectionError::connection_closed, get_time());
     }
   }
   for (auto& [connection_handle, dial] : end.dials_) {
     if (end.refusing_gateway_ids.contains(dial.gateway_id)) continue;
     Host& host = hosts_[dial.gateway_id];
-    if (dial.peer != nullptr || is_blocked(host, end) || dial.gateway_id == end.unreachable_gateway_id) continue;
+    if (dial.endpoint != nullptr || is_blocked(host, end) || dial.gateway_id == end.unreachable_gateway_id) continue;
     Link& link = host.links.emplace_back(host.gateway, end);
     link.delay = dial.token.claims.role == Role::desktop ? desktop_delay : client_delay;
-    link.peer.endpoint = end.endpoint_;
-    link.peer.is_tunnelled = end.is_tunnelled;
-    dial.peer = &link.peer;
+    link.endpoint.endpoint = end.endpoint_;
+    link.endpoint.is_tunnelled = end.is_tunnelled;
+    dial.endpoint = &link.endpoint;
     end.get_sockets(connection_handle).open_connection(connection_handle, "", dial.token, {});
   }
 }
@@ -204,7 +205,7 @@ void TestFleet::run_host(Host& host) const {
     if (is_blocked(host, link.end)) continue;
     const bool is_stalled = link.end.are_streams_stalled || get_time() < link.stall_end_time;
     for (auto entry = link.packets.begin(); entry != link.packets.end() && entry->first <= get_time();) {
-      if (is_stalled && (!entry->second.is_datagram || link.peer.is_tunnelled)) {
+      if (is_stalled && (!entry->second.is_datagram || link.endpoint.is_tunnelled)) {
         ++entry;
       } else {
         host.gateway.queue_packet(std::move(entry->second));

@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "core/session/endpoint/observed_desktop.h"
+#include "core/session/endpoint/desktop/observed_desktop.h"
 #include "core/session/endpoint/recording_observers.h"
 #include "core/session/gateway/test_gateway.h"
 
@@ -48,7 +48,7 @@ class FleetEnd : public EndpointIo {
   struct Dial {
     GatewayId gateway_id = 0;
     Token token;
-    TestPeer* peer = nullptr;  // Set once the dial has reached its gateway.
+    TestEndpoint* endpoint = nullptr;  // Set once the dial has reached its gateway.
   };
 
   void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token,
@@ -62,7 +62,7 @@ class FleetEnd : public EndpointIo {
   [[nodiscard]] Duration get_stream_silence(ConnectionHandle connection_handle) const override;
   void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
   [[nodiscard]] EndpointIo& get_sockets(ConnectionHandle connection_handle) {
-    return *dials_.at(connection_handle).peer;
+    return *dials_.at(connection_handle).endpoint;
   }
 
   TestFleet& fleet_;
@@ -134,9 +134,9 @@ class TestFleet {
   friend class FleetEnd;
 
   struct Link {
-    Link(TestGateway& gateway, FleetEnd& owner) : peer(gateway), end(owner) {}
+    Link(TestGateway& gateway, FleetEnd& owner) : endpoint(gateway), end(owner) {}
 
-    TestPeer peer;
+    TestEndpoint endpoint;
     FleetEnd& end;
     Duration delay{};
     Timestamp stall_start_time;

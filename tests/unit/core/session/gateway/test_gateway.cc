@@ -7,8 +7,8 @@
 namespace vuora {
 namespace {
 
-Route get_route(const TestPeer& peer) {
-  return {.address = {.ip = {127, 0, 0, 1}, .port = 1}, .is_tunnelled = peer.is_tunnelled};
+Route get_route(const TestEndpoint& endpoint) {
+  return {.address = {.ip = {127, 0, 0, 1}, .port = 1}, .is_tunnelled = endpoint.is_tunnelled};
 }
 
 std::size_t get_header_size(const GatewayHeader& header) {
@@ -38,13 +38,13 @@ ByteVector seal_datagram(AeadCipher& cipher, std::uint64_t nonce, std::size_t he
 
 }  // namespace
 
-void TestPeer::open_connection(ConnectionHandle connection_handle, const std::string& /*address*/, const Token& token,
-                               DialRequest /*request*/) {
+void TestEndpoint::open_connection(ConnectionHandle connection_handle, const std::string& /*address*/,
+                                   const Token& token, DialRequest /*request*/) {
   stream_id = stream_ids_[connection_handle] = gateway_.connections_.size();
   const auto serial = static_cast<std::uint8_t>(stream_id);
   const ChannelSecrets secrets{.send = {1, serial}, .receive = {2, serial}};
   gateway_.connections_.push_back(
-      {.peer = this,
+      {.endpoint = this,
        .connection_handle = connection_handle,
        .claims = token.claims,
        .key_secret = gateway_.policy_.find_key(token.claims.key_id).value_or(ClusterKey{}).secret,
@@ -53,18 +53,18 @@ void TestPeer::open_connection(ConnectionHandle connection_handle, const std::st
        .downconnection_cipher = {secrets.receive, kDatagramKeyUpdateShift}});
 }
 
-void TestPeer::close_connection(ConnectionHandle connection_handle) {
+void TestEndpoint::close_connection(ConnectionHandle connection_handle) {
   gateway_.connections_[stream_ids_.at(connection_handle)].is_open_at_endpoint = false;
   gateway_.send_packet({.stream_id = stream_ids_.at(connection_handle), .is_stream_end = true});
 }
 
-void TestPeer::send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) {
+void TestEndpoint::send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) {
   ByteVector bytes(message.begin(), message.end());
   bytes.insert(bytes.end(), payload.begin(), payload.end());
   gateway_.send_packet({.stream_id = stream_ids_.at(connection_handle), .bytes = std::move(bytes)});
 }
 
-void TestPeer::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool /*is_tunnelled*/) {
+void TestEndpoint::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool /*is_tunnelled*/) {
   AeadCipher& cipher = gateway_.connections_[stream_ids_.at(connection_handle)].uplink_cipher;
   const auto header = load_header<ClientHeader>(datagram);
   if (header.type == DatagramType::ingest) return;  // The stream then carries a desktop's messages unchanged.
@@ -73,16 +73,16 @@ void TestPeer::send_datagram(ConnectionHandle connection_handle, ByteView datagr
                         .bytes = open_datagram(cipher, header.nonce, sizeof(header), datagram)});
 }
 
-void TestPeer::handle_frame_outcome(const FrameOutcome& outcome, Timestamp now) {
+void TestEndpoint::handle_frame_outcome(const FrameOutcome& outcome, Timestamp now) {
   if (!outcome.loss_reason && outcome.index < capture_times.size()) {
     frame_latencies.push_back(now - capture_times[outcome.index]);
   }
 }
 
 void TestSession::submit_frame(std::size_t size, Timestamp now) {
-  client_peer.capture_times.push_back(now);
+  client_endpoint.capture_times.push_back(now);
   const ByteVector payload(size);
-  const bool is_keyframe = std::exchange(desktop_peer.has_keyframe_grant, false);
+  const bool is_keyframe = std::exchange(desktop_endpoint.has_keyframe_grant, false);
   desktop->submit_frame({.payload = payload, .capture_time = now, .is_keyframe = is_keyframe}, now);
 }
 
@@ -100,13 +100,13 @@ TestSession& TestGateway::add_endpoints(const std::vector<Token>& tokens) {
   for (const Token& token : tokens) {
     const EndpointConfig config{.token = token, .gateways = {{0, "gateway:1", "gateway:2"}}, .seed = sessions_.size()};
     if (token.claims.role == Role::desktop) {
-      session.desktop = create_desktop_session(config, {}, session.desktop_peer, session.desktop_peer, now_);
+      session.desktop = create_desktop_session(config, {}, session.desktop_endpoint, session.desktop_endpoint, now_);
     } else {
-      session.client = create_client_session(config, session.client_peer, pool_, session.client_peer, now_);
+      session.client = create_client_session(config, session.client_endpoint, pool_, session.client_endpoint, now_);
     }
   }
-  session.desktop_peer.endpoint = session.desktop.get();
-  session.client_peer.endpoint = session.client.get();
+  session.desktop_endpoint.endpoint = session.desktop.get();
+  session.client_endpoint.endpoint = session.client.get();
   return session;
 }
 
@@ -132,12 +132,12 @@ void TestGateway::run_step(Duration duration) {
     Connection& connection = connections_.at(stream_id);
     if (std::exchange(connection.is_open_at_gateway, false)) shard_.handle_stream_closed(stream_id, now_);
     if (std::exchange(connection.is_open_at_endpoint, false)) {
-      connection.peer->endpoint->handle_connection_failed(connection.connection_handle,
-                                                          ConnectionError::connection_closed, now_);
+      connection.endpoint->endpoint->handle_connection_failed(connection.connection_handle,
+                                                              ConnectionError::connection_closed, now_);
     }
   }
   for (const TestSession& session : sessions_) {
-    for (Endpoint* endpoint : {session.desktop_peer.endpoint, session.client_peer.endpoint}) {
+    for (Endpoint* endpoint : {session.desktop_endpoint.endpoint, session.client_endpoint.endpoint}) {
       if (endpoint != nullptr && now_ >= endpoint->get_next_timeout()) endpoint->handle_timeout(now_);
     }
   }
@@ -156,7 +156,7 @@ void TestGateway::accept_connections() {
     shard_.handle_stream_opened(accepted_count_, connection.claims, connection.key_secret,
                                 {connection.secrets.receive, connection.secrets.send}, now_);
     if (connection.is_open_at_endpoint) {
-      connection.peer->endpoint->handle_connection_opened(connection.connection_handle, connection.secrets, now_);
+      connection.endpoint->endpoint->handle_connection_opened(connection.connection_handle, connection.secrets, now_);
     }
   }
 }
@@ -169,13 +169,13 @@ void TestGateway::deliver_to_gateway(Connection& connection, TestPacket& packet)
     boost::endian::store_big_u32(&packet.bytes[offsetof(ClientHeader, nonce)], nonce);
     const ByteVector sealed = seal_datagram(connection.uplink_cipher, nonce, sizeof(ClientHeader), packet.bytes);
     ByteVector datagram(sealed.begin(), sealed.end());  // It is decrypted in place.
-    shard_.handle_datagram({.bytes = datagram, .route = get_route(*connection.peer), .arrival_time = now_}, now_);
+    shard_.handle_datagram({.bytes = datagram, .route = get_route(*connection.endpoint), .arrival_time = now_}, now_);
     observe_datagram(sealed);
   }
 }
 
 void TestGateway::deliver_to_endpoint(Connection& connection, TestPacket& packet) {
-  Endpoint& endpoint = *connection.peer->endpoint;
+  Endpoint& endpoint = *connection.endpoint->endpoint;
   if (!packet.is_datagram) {
     endpoint.handle_stream_message(connection.connection_handle, packet.bytes, now_);
   } else if (packet.bytes.size() >= sizeof(GatewayHeader)) {
@@ -183,7 +183,7 @@ void TestGateway::deliver_to_endpoint(Connection& connection, TestPacket& packet
     const std::size_t header_size = std::min(get_header_size(header), packet.bytes.size());
     ByteVector datagram = seal_datagram(connection.downconnection_cipher, header.nonce, header_size, packet.bytes);
     endpoint.handle_datagram(connection.connection_handle,
-                             {.bytes = datagram, .route = get_route(*connection.peer), .arrival_time = now_}, now_);
+                             {.bytes = datagram, .route = get_route(*connection.endpoint), .arrival_time = now_}, now_);
   }
 }
 

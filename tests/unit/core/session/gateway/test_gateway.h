@@ -6,8 +6,8 @@
 #include <deque>
 #include <functional>
 
-#include "core/session/endpoint/client_session.h"
-#include "core/session/endpoint/desktop_session.h"
+#include "core/session/endpoint/client/client_session.h"
+#include "core/session/endpoint/desktop/desktop_session.h"
 #include "core/session/gateway/gateway_shard.h"
 #include "support/gateway_fakes.h"
 
@@ -24,9 +24,9 @@ struct TestPacket {
 class TestGateway;
 
 /// The sockets and the application of one desktop or client.
-class TestPeer final : public EndpointIo, public DesktopObserver, public ClientObserver {
+class TestEndpoint final : public EndpointIo, public DesktopObserver, public ClientObserver {
  public:
-  explicit TestPeer(TestGateway& gateway) : gateway_(gateway) {}
+  explicit TestEndpoint(TestGateway& gateway) : gateway_(gateway) {}
 
   Endpoint* endpoint = nullptr;
   StreamId stream_id = 0;  // Of the newest connection.
@@ -65,13 +65,13 @@ class TestPeer final : public EndpointIo, public DesktopObserver, public ClientO
 };
 
 struct TestSession {
-  explicit TestSession(TestGateway& gateway) : desktop_peer(gateway), client_peer(gateway) {}
+  explicit TestSession(TestGateway& gateway) : desktop_endpoint(gateway), client_endpoint(gateway) {}
 
   /// Submits a keyframe if one is granted, and otherwise a delta frame.
   void submit_frame(std::size_t size, Timestamp now);
 
-  TestPeer desktop_peer;
-  TestPeer client_peer;
+  TestEndpoint desktop_endpoint;
+  TestEndpoint client_endpoint;
   std::unique_ptr<DesktopSession> desktop;
   std::unique_ptr<ClientSession> client;
 };
@@ -110,10 +110,10 @@ class TestGateway final : private GatewayIo {
   std::function<void(ByteView)> observe_datagram = [](ByteView) {};
 
  private:
-  friend class TestPeer;
+  friend class TestEndpoint;
 
   struct Connection {
-    TestPeer* peer = nullptr;
+    TestEndpoint* endpoint = nullptr;
     ConnectionHandle connection_handle = 0;
     TokenClaims claims;
     Secret key_secret{};     // At the time of the dial.

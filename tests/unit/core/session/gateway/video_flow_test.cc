@@ -39,12 +39,12 @@ class VideoFlowTest : public testing::Test {
     if (workload.sends_cursor) session.desktop->send_cursor(ByteVector(16), now);
     if (workload.audio_size > 0 && now.time_since_epoch() % 10ms == 0ms)
       session.desktop->send_audio(ByteVector(workload.audio_size), now);
-    const bool has_grant = session.desktop_peer.has_keyframe_grant;
-    if (now.time_since_epoch() % 16ms != 0ms || (session.client_peer.capture_times.empty() && !has_grant)) return;
+    const bool has_grant = session.desktop_endpoint.has_keyframe_grant;
+    if (now.time_since_epoch() % 16ms != 0ms || (session.client_endpoint.capture_times.empty() && !has_grant)) return;
     if (has_grant) {
       session.submit_frame(1'000, now);
     } else if (workload.drops_frames) {
-      session.client_peer.capture_times.push_back(now);
+      session.client_endpoint.capture_times.push_back(now);
       session.desktop->submit_frame({.capture_time = now, .is_dropped = true}, now);
     } else {
       const auto target_size = static_cast<std::size_t>((get_status(index).rate_target * 16ms).count);
@@ -85,7 +85,7 @@ class VideoFlowTest : public testing::Test {
 
 TEST_F(VideoFlowTest, TargetUnderTokenLimitLeavesRoomForMessages) {
   auto& latencies =
-      add_session({.sends_cursor = true, .audio_size = 160}, WireRate::from_mbps(4)).client_peer.frame_latencies;
+      add_session({.sends_cursor = true, .audio_size = 160}, WireRate::from_mbps(4)).client_endpoint.frame_latencies;
   run_for(3s);
   latencies.clear();
   EXPECT_NEAR(run_for(2s)[0], 3.6, 0.4);
@@ -95,7 +95,7 @@ TEST_F(VideoFlowTest, TargetUnderTokenLimitLeavesRoomForMessages) {
 
 TEST_F(VideoFlowTest, CursorAndAudioStayWithinTokenLimitAndLeaveAPicture) {
   auto& latencies = add_session({.frame_size = 300, .sends_cursor = true, .audio_size = 800}, WireRate::from_mbps(0.5))
-                        .client_peer.frame_latencies;
+                        .client_endpoint.frame_latencies;
   run_for(3s);
   for (int second = 0; second < 3; ++second) {
     latencies.clear();
@@ -116,14 +116,14 @@ TEST_F(VideoFlowTest, KeyframeStormRunsWhileAnotherThreadChangesTheShares) {
   });
   for (int index = 0; index < 20; ++index) {
     for (TestSession* session : sessions_) {
-      session->client_peer.frame_latencies.clear();
-      session->desktop_peer.has_keyframe_grant = true;
+      session->client_endpoint.frame_latencies.clear();
+      session->desktop_endpoint.has_keyframe_grant = true;
       session->submit_frame(100'000, gateway_.get_time());
     }
     run_for(100ms);
   }
   run_for(1s);
-  for (const TestSession* session : sessions_) EXPECT_FALSE(session->client_peer.frame_latencies.empty());
+  for (const TestSession* session : sessions_) EXPECT_FALSE(session->client_endpoint.frame_latencies.empty());
 }
 
 TEST_F(VideoFlowTest, SessionPaysForItsOwnMessages) {
@@ -137,7 +137,7 @@ class ClientOutageTest : public VideoFlowTest, public testing::WithParamInterfac
 
 TEST_P(ClientOutageTest, LeavesShareAndGrantsToOtherSessionsUntilItEnds) {
   add_session({});
-  const TestPeer& client = add_session({}).client_peer;
+  const TestEndpoint& client = add_session({}).client_endpoint;
   gateway_.route_packet = [&](TestPacket packet) {
     if (packet.is_datagram && !packet.is_to_gateway && packet.stream_id == client.stream_id) {
       link_queue_.push_back(std::move(packet));
@@ -217,8 +217,8 @@ TEST_F(VideoFlowTest, StatusAndLedgerNameTheTokenLimitAndTheUplinkShare) {
 TEST_F(VideoFlowTest, FirstTargetIsUnderTokenLimit) {
   const TestSession& session = add_session({}, WireRate::from_mbps(0.5));
   run_for(500ms);
-  EXPECT_GT(session.desktop_peer.max_rate_target.to_mbps(), 0.1);
-  EXPECT_LT(session.desktop_peer.max_rate_target.to_mbps(), 0.5);
+  EXPECT_GT(session.desktop_endpoint.max_rate_target.to_mbps(), 0.1);
+  EXPECT_LT(session.desktop_endpoint.max_rate_target.to_mbps(), 0.5);
 }
 
 }  // namespace
