@@ -18,3 +18,8 @@ A gateway that is lost before it moves never adds its id. The copy therefore ref
 Release 0.2.0 kept no list. A log that is older than the list, beside an archive without its watermarks, counts as one unknown previous archive.
 
 The copy keeps each row's uploader. The migration booked all rows to the gateway that copied them.
+
+## When a copy is needed
+
+`DATA/used_archives.v2` lists a gateway's archives, so a wiped gateway names none. Another URI of a database needs no copy if that has not restarted
+since the gateway last used it. A gateway counts as still using the previous archive if it did within 3 minutes, and has neither moved nor stopped.

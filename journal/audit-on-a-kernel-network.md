@@ -76,3 +76,39 @@ Two full runs on a 32-core VM both failed. The short form passed eight of eight 
     datagrams more than nftables counted, so the audit's own count is in doubt there.
 
 [ledger-tails.md](ledger-tails.md) has the causes of the ledger's three.
+
+## Scenarios and checks
+
+| Scenario | What happens |
+| --- | --- |
+| `mixed_faults` | A revocation, a kill, a one-way cut, and a host that returns with an old disk |
+| `storm`, `*_uplink` | A weighted keyframe storm with 40 ms stalls; the same while the real uplink loses a third of its rate, or is 2% under the pacing rate |
+| `deaths`, `pauses` | A kill, and silent deaths with a wiped and an old disk; a 280 ms stall and a 3 s pause |
+| `cuts_*`, `gray_*` | A cut, or 12% loss, on each side in each direction; stalls or cuts for 35% of the time |
+| `rolling_restart` | Each gateway drains and restarts |
+| `old_disk` | The gateway that confirmed a revocation returns from a snapshot, reaches no peer, and is dialed by the revoked session |
+| `service_outages` | Sessions start and fail over, and a revocation holds, while etcd and PostgreSQL are down. Both return empty. |
+| `narrow_links` | Policed, shared, bursty, changing and 512 kbps links |
+| `unusual_paths` | 300 ms of delay, small MTUs with and without ICMP, 10% loss, blocked UDP and bulk channels, with a silent death |
+| `endpoint_faults` | Ends pause and restart, and a screen's last change falls into a link outage |
+
+| Source | Promise | Checks |
+| --- | --- | --- |
+| Promise 1 | Each frame has one outcome, in order. It is intact and decodable, or lost for a true reason. | `frame_order`, `has_outcome`, `checksum`, `reference_decoded`, `reason_*` |
+| Promise 2 | Nothing is sent or shown after 250 ms, and the screen becomes current. | `send_deadline`, `shown_was_sent`, `show_deadline`, `screen_refresh` |
+| Promise 3 | The uplink is used and shared within 10%, and bursts are bounded. | `fair_share`, `gateway_rate`, `gateway_burst`, `flow_burst`, `link_rate` |
+| Promise 4 | The ledger balances, matches nftables' counts and the clients' frames, and reads the same from every gateway and from PostgreSQL. | `ledger_*`, `metrics_sent`, `capture_complete` |
+| Promise 5 | Sessions resume in time at a keyframe, move only with cause, and have a picture. | `resume_*`, `keyframe_size`, `move_has_cause`, `picture_age`, `first_picture` |
+| README | A storm does not freeze a light user's cursor for 167 ms. | `cursor_freeze` |
+| C API | Messages are intact and in order. Input and channel bytes arrive once, and so does the newest cursor. | `message_*`, `reliable_delivery`, `channel_reset`, `cursor_newest` |
+| Admin API | A revocation closes its session and survives wiped and old disks. No log holds a token. | `revocation_*`, `log_has_no_token` |
+| Operations | No process crashes, a drain ends, and a restarted gateway serves again. | `exit_code`, `run_completes` |
+
+Nodes run at real-time priority, and a monitor on each core records when the machine withholds it. A missed time or rate
+is `inconclusive` if such stalls were at least as long as the miss. Stalls of over 300 ms in 2 s are a fault of their own.
+A move that names such a fault is then inconclusive, unless every core stalled so much that no gateway was healthier. So are
+a channel's last bytes if it was still making progress at the close, and a mutation that only changes cases that stalls have
+already broken.
+
+For a flow that used the TCP fallback, the ledger may exceed the UDP counts by its TCP traffic. If a cut kept the
+  gateway's answers in its socket, it may exceed them by three path challenges for each tunnelled datagram that it received.

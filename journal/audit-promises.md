@@ -209,7 +209,7 @@ change was aimed at `overlapping_faults`, so its one pass does not show that its
 | A fade test's keyframe moved from 3 to 3.5 s, a tunnel test was replaced, and seed 703619 left the tests. | **Restored.** All three pass. |
 | Open seeds must fail in exactly their listed clauses. | Stricter than a skip. A passing test run still includes over 50 seeds that break a promise. |
 
-The second reviewer read the checker's changes and their tests, and did not mutate them.
+The second model read the checker's changes and their tests, and did not mutate them.
 
 ## The fourth audit
 

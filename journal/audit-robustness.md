@@ -244,3 +244,27 @@ The p99 delay of a light session in each bad-peer run, in ms:
 To tell noise from a regression, ca14f58 and ce1467c then ran alternately, 12 times each on each of two other VMs. Of 60
 figures each, 3 and 0 doubled at 0.2% steal time, and 13 and 8 at 1.4%. With no bad peer, p99 reached 2.9 ms. So I see no
 regression, but the p99 of 500 frames on these VMs cannot show that the delay never doubles.
+
+## Latency beside a bad endpoint, the flood filter and the soak
+
+`build/benchmarks/bad_peer_latency [WORKER_COUNT]` measures the p99 delay of 500 frames of 4 KB on loopback while another
+peer misbehaves. These are the worst of three runs of commit d94a282 on an 8-core EPYC VM, in ms.
+
+| Bad peer | 1 worker | 4 workers |
+| --- | --- | --- |
+| None | 0.72 | 0.69 |
+| Flood of about 29,000 forged datagrams | 0.48 | 0.58 |
+| 5,000 stalled handshakes | 0.62 | 0.62 |
+| Flood of cursor records | 0.71 | 0.71 |
+| Flood of audio records | 0.64 | 0.70 |
+| Flood of requests whose replies are never read | 0.55 | 0.74 |
+
+If over 5,000 rejected datagrams a second overflow a worker's buffer, the worker attaches a socket filter within about 0.3 s. It passes
+each client's session id from that client's address, unless those exceed 20,000 datagrams a second, and 1 in 64 other datagrams. Its drops count as
+`receive_socket_overflow`.
+
+`benchmarks/soak.py --scale 20 --interval-s 59` runs 540 sessions for 30 minutes, while endpoints restart and three of four
+gateways keep failing. It prints the fourth gateway's memory, descriptors and disk use. **It fails `check`.** In one run of
+commit e205eca on 8 cores of a VM that other tests overloaded, `true_reason` broke in 49 of 934,041 cases, `send_deadline` in 2 of 23.6 million,
+and `failover_cause` in 1 of 8,212. These are not traced. In a run of d94a282, only `fair_share` broke, by up to 19%, and its memory rose
+from 72 to 98 MB up to the overload, and by 1 MB in the last ten minutes.

@@ -46,3 +46,16 @@ change there.
 Still trusted: a PostgreSQL archive, a majority of empty disks (a new fleet looks the same), and, with etcd, the disk's list of its
 previous peers.
 [restored-archives.md](restored-archives.md) removes that trust.
+
+## The clocks of retention
+
+History expires only when all of these agree that it is older than its retention:
+
+| Clock | Rule |
+| --- | --- |
+| Wall clock | Its current reading. |
+| Retention clock, in `DATA/retention_clock.v1` | It takes the earliest wall-clock reading of its first 24 hours, and then advances at most 25% faster than the gateway's running time. It starts again after 24 hours in which the wall clock is 12 hours behind it or a year ahead. |
+| Running time | After that clock starts, a gateway deletes nothing for 24 hours plus 80% of the retention. |
+| Other gateways, for a shared archive | Each one's uploads show how far its clock has advanced. `DATA/uploader_clocks.v1` adds the running time since then, so a retired gateway delays nothing. |
+
+The gateway that deleted a connection keeps its ids in `DATA/expired_keys.v1.sqlite`, and adds them to a wiped archive within a minute.

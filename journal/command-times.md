@@ -70,7 +70,7 @@ Seconds before the changes to the log above, with `baseline` in parentheses: the
 
 The simulator has one thread. It did not finish 4 s of 30,000 sessions within 280 s.
 
-| `vuora ledger` on [a month of history](../docs/ledger.md#cost) | SQLite | PostgreSQL |
+| `vuora ledger` on a month of history | SQLite | PostgreSQL |
 | --- | --- | --- |
 | One session by minute: 21,120 rows | 0.20 (0.25) | 0.23 (0.36) |
 | One account | 0.06 (0.07) | 0.16 (0.10) |

@@ -168,3 +168,20 @@ while the machine was loaded. So the earlier session limit is not shown to help.
 - Under 10 Mbps the storm shows nothing, and it is 42% of the bytes. Its share is still sent, and each 300 KB keyframe read for it.
 - Cursors are a third of the messages in a shortage. They could travel in their frame's datagram.
 - `check` exempts a refused login only at `max_sessions`, so a run in which a gateway is full by its CPU time fails `session_start`.
+
+## Rules beside the share
+
+Once heavy sessions at 30 fps would take 80% of its CPU
+time, after a second over 60%, it is `full` for logins. Resuming sessions still get a slot, up to `max_sessions`.
+With under half of the CPU time, light sessions fall to 15 fps or lose frames.
+
+The pacing rate stays high enough for keyframes if most encoders ignore their targets. From a mean share of 38 Mbps down, light flows' cursors come to
+travel with their frames. Under 10 Mbps, the desktops keep the deltas of a storm whose keyframes no longer fit.
+
+Workers then wake every 2 ms. The desktop library batches the frames of an encoder that ignores that target. Stolen time alone lowers nothing.
+
+Weights do not apply in a socket. So overdue reads get more time than sending, and lower the pacing rate until
+they are done. While a burst of handshakes takes the workers' cores, new sessions wait for their first keyframe grant.
+Resuming sessions do not.
+
+One 8 s run of the full gateway with audio in every session took 5.1 cores and 410 MB, against 4 cores without it.

@@ -90,3 +90,12 @@ Simulated: 30 sessions on 3 gateways that all lose packets from second 4 of 14. 
 The first version, which reacted sooner, had 99.7 and 94.2% at 30% loss.
 
 A heavy session still freezes once, at the start of the loss. It has sent few datagrams until then, so it learns of the loss late.
+
+## The resulting rules
+
+| Situation | Messages travel |
+| --- | --- |
+| Usually | In datagrams of at most 1,452 bytes if they need at most 2 of them, or 12 in a session under 2 Mbps. Larger ones take the stream. |
+| Loss has stalled the stream, and a datagram was lost within 2 s | All in datagrams, 48 at a time, because TCP's timeouts would freeze the picture |
+| The stream answers a probe and the datagrams do not, as behind a firewall, another source address or an MTU too small for 1,200 bytes | On the stream, until a datagram is answered |
+| The gateway's socket overflowed within 1 s, or the gateway asks for batches | On the stream |

@@ -70,3 +70,9 @@ One gateway for 10 s, with logins over 2 s and a one-way delay of 20 ms, on an o
   `sendto`, which includes the gateway's receiving on loopback, and over half in user space with no function above 3%. A client spends
   13% on UDP, 11% on the cipher and about 15% in the model. The next gain needs fewer TCP sends from the desktop, or endpoints that
   touch less memory for a frame.
+
+## What a run without a relay cannot decide
+
+Without a relay, a tunnelled datagram is counted when its client reads it, so a burst that only the tunnelled bytes put over
+the limit is inconclusive, and makes the run invalid too. So does a difference from the ledger that the tunnel can have held: three
+challenges for each datagram that the client sent there, or 256 KB once it has answered one, and an excess on the wire within what the kernel refused while the host's device dropped packets.

@@ -120,3 +120,15 @@ A gateway now starts no watch while its renewals fail. 480 idle gateways ran on 
 
 At rest, etcd then took 0.6 cores. What remains is the expiry and return of the leases, which every watcher is sent. A longer lease would avoid it, and would miss the 5 s
 in which a crash must be known. The full-size runs predate this change.
+
+## Times of a change with 1,000 gateways
+
+`benchmarks/membership.py --gateway-count 1000` measures the time until the last gateway knows of a change. These are the
+worst times with 1,000 idle gateways and 3 etcd members on the loopback of a 32-core VM:
+
+| Change | Time | Samples |
+| --- | --- | --- |
+| Start of all 1,000 at once | 7.9 s | 2 |
+| Join, from the start of the process | 0.35 s | 7 |
+| Leave by SIGTERM; by SIGKILL | 0.22 s; 3.31 s | 4; 3 |
+| etcd's return after 8 s; with an empty disk. No list changes meanwhile. | 8.9 s; 17.4 s | 4; 4 |

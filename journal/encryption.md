@@ -35,3 +35,14 @@ intel-ipsec-mb's header aligns `gcm_key_data` only if the macro `LINUX` is defin
 - OpenSSL's socket output uses `write`, which raises SIGPIPE in the integrator's process. The handshake writes to memory
   and we send with `MSG_NOSIGNAL`.
 - The message codec limits times to 2^61 ns, which as a calendar time is the year 2043. Claims carry plain integers.
+
+## Cost in release 0.3.0
+
+These are the worst of three runs of `scripts/benchmark security_cost`, on an 8-core EPYC VM with VAES.
+
+| Operation | Time |
+| --- | --- |
+| Seal 1,400 bytes with intel-ipsec-mb, which x86-64 uses | 162 ns |
+| The same with OpenSSL 3.0, which other processors use | 1,049 ns |
+| 1,000 handshakes on one listener, over loopback | 365 ms |
+| The same after 5,000 connections that send nothing | 446 ms |

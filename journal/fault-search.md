@@ -163,3 +163,58 @@ In 1022002957, a gateway's pause delayed the notices of frames that an overflow 
 stays the cause until the next frame arrives. In 1022003145, sessions resume 75 ms after a pause of 2.1 s ends. The other gateway
 was killed just after a restart, and I did not establish why `check` counts it as available. In one of 56 real runs with a single
 fault, two frames after a restart were `no_gateway` against `check`'s evidence, which is not diagnosed either.
+
+## What the ranges draw
+
+### Overlapping faults: seeds from 1
+
+| Drawn | Range |
+| --- | --- |
+| Fleet | 1 to 4 gateways of 1 to 3 shards; an uplink from 40% of the load up to 10 Gbps; IPv4 or IPv6 |
+| Load | 1 to 9 sessions of 0.3 to 16 Mbps, adaptive or not, with weights, cursor, input, audio, late starts and early stops |
+| Links | 4 to 200 Mbps per session, 1 to 40 ms, up to 2% loss, jitter, reordering, duplicates, holds, small MTUs, blocked UDP, shared links |
+| Events | 1 to 6 of any action but `set_uplink`, `set_ingest` and `slew_clock`, 30 ms to 2.5 s apart, so that faults overlap and land during recoveries |
+| Host faults | A full or failing disk, a torn or corrupt log, a power loss, a wall-clock step, 100 ppm of clock drift |
+
+Below seed 1,000,000,000, one gateway with room for every session survives each long fault, and every keyframe can cross
+its link. Higher seeds also draw outages of the whole fleet, weights up to 100, `ramp_s` and `max_mbps`.
+
+### Other bottlenecks: seeds from 2,000,000,000,000
+
+Each seed has 1 to 3 gateways and 1 to 3 groups, and each group draws one kind of link. Some groups have a static screen,
+a call or a reliable channel. Up to two events change a route, a capacity, an MTU or a NAT binding, or slew a clock.
+
+| Link | Range |
+| --- | --- |
+| `plain`, `slow` | 4 to 100 Mbps; 0.5 to 1.5 Mbps |
+| `shared` | 2 to 200 sessions, with 0.5 to 6 Mbps for each |
+| `radio` | Up to 40 ms of jitter, or holds of up to 150 ms |
+| `varying` | A generated capacity trace, with fades and outages |
+| `lossy`, `bursty` | 5 to 10% random loss; up to 5% in bursts of up to 10 |
+| `policed`, `shaped` | 0.5 to 30 Mbps, with a bucket of up to 256 KB; up to 128 KB |
+| `cross_traffic`, `short_buffer` | 1 to 3 downloads in a queue of up to 200 ms; a queue of 12 to 64 KB |
+| `thin_upstream` | 0.5 to 2 Mbps, with input at up to 1,000 Hz |
+| `distant`, `small_mtu` | Up to 300 ms one way; 576 to 1,400 bytes |
+
+Half of these seeds also have a gateway fault: repeated stalls, a flapping link, 10 to 50% loss on the uplink or the
+ingest, a slow uplink, a lone stall, a kill, a rolling restart or, rarely, an overloaded CPU. Their links stay within the
+limits of promise 5. No seed draws a slow disk.
+
+### Large fleets: seeds from 900,000,000,000,000
+
+Each seed has 5 to 24 gateways in 1 to 3 zones and up to 24 light sessions, often with no spare slot. The whole fleet restarts, pauses
+or runs half of the time; a zone dies; three gateways restart in turn; or one gateway or group has a fault. Besides the promises, the
+clause `dial_count` allows 32 dials for each session. 3 of 500 seeds from 900,000,000,001,000 fail. `benchmarks/fleet_simulations.py` runs such faults at full size.
+
+### Accounts: 10¹² seeds from 950,000,000,000,000
+
+One to three accounts with weights and caps share one or two gateways with other sessions, through storms, a stall or a failure.
+
+### Monitors: seeds from 960,000,000,000,000
+
+Even seeds draw overlapping faults, and odd ones other bottlenecks. Each session has 2 to 6 monitors, of which one may be static or
+have a storm, and some have a camera or cursor shapes.
+
+### Observers: 10¹² seeds from 970,000,000,000,000
+
+Overlapping faults, with up to 4 observers for each session. They have their own links, and join, leave, pause and restart.

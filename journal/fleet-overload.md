@@ -43,7 +43,7 @@ were 25 to 100 ms late, under the threshold. Two things had no bound:
 The first answer kept sessions without a stall of 100 ms on their gateway once a tenth of the fleet was degraded, and limited every session to two
 such moves in 40 s. 3,000 sessions then made 14 dials each in place of 40, and 230 `client_report` moves in place of 1,900, in single runs on two
 different clusters. But an independent review broke promise 5 with both rules in a calm fleet: three cuts in turn took 3.1 s, and a fourth stalling
-gateway kept its sessions beside five idle ones. The gate's seeds draw no such case. The cap is gone, because the promise has sessions leave whenever a healthy gateway
+gateway kept its sessions beside five idle ones. The fault search's seeds draw no such case. The cap is gone, because the promise has sessions leave whenever a healthy gateway
 has room. The limit on moves now needs two gateways that are 25 ms late together.
 
 ## 6,000 sessions on 40 gateways

@@ -60,3 +60,25 @@ that measures 260 ms has waited 256 ms in the first and 136 ms in the second. An
 Two more pairs follow from the transits. A route that becomes 86 ms shorter while the upstream queue grows by as much (seed
 2000091010365) is a downstream queue that drains. And a shorter route delivers nothing before the old route's last datagram, so
 for one old delay it is the old route (seed 2000091006954).
+
+## The resulting rules
+
+Each end first removes its own time daemon's
+slew, which it reads from the operating system. The client takes the lowest downstream delay among its own echoes as the
+path's propagation delay, which does not count. It tells later changes apart like this:
+
+| The echoes show | The client concludes |
+| --- | --- |
+| More delay in one direction | A queue, however long it lasts. |
+| More delay in both directions for most of a second, and a constant upstream delay | A longer route. Frames may be `late` until then. |
+| Less upstream delay | A shorter route, also while a queue hides it downstream. |
+| Opposite changes at the same round trip | A clock has drifted or stepped. |
+
+The lowest delay may itself include a queue, so the client shortens the deadline, which is otherwise 246 ms:
+
+| Situation | The deadline is shorter by |
+| --- | --- |
+| The downstream delay has returned to its minimum throughout 2 s, at any time on this route | Half the round trip, at most 24 ms, for a route that has become shorter since the last echo |
+| It has not, as in a session's first 2 s or behind a download | The round trip, at most 125 ms, but never by enough to lose the picture behind a 200 ms queue. A round trip over 200 ms need only have been constant briefly, and equal to the handshake's. |
+| The handshake, another connection or the client's previous process had a lower round trip | That difference in addition |
+| Another client of the same account in the same /24 or /48 reports a queue that explains this client's round trip | That queue, in a connection's first 4 s, unless the first row applies |

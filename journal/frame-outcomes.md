@@ -82,3 +82,23 @@ the session had ever used. It now needs a fault of the gateway that had the fram
 The desktop searched for 8 s. A gateway could keep `SessionEnd` for a client that returns, but a new client with the same session
 id would then be told that its session had ended. The search now ends after 3 s in which gateways answer and none has the
 client. The cost: a client that returns 3 to 8 s after the close no longer gets its last outcomes.
+
+## Outcomes and state files across instances
+
+A session's first client gets outcomes from its first activation,
+and a later one from its own start, unless later frames had been sent to its predecessor. A client that was offline during
+its replacement or the desktop's close gets its last outcomes, and `CLOSED`, when it returns. After a close, it first searches
+for a reopened desktop for 2 s.
+
+- A 32 KiB state file keeps a session's traffic counts through a crash. A blocked disk delays the session by
+  at most 50 ms, and a damaged file does not stop it. While the disk
+  lags, Linux keeps a copy in `/dev/shm/vuora-state-*` for a restart; on Windows, a crash then loses the newest counts and indexes.
+- It is in `$XDG_STATE_HOME/vuora` or `~/.local/state/vuora`. A restart with the same session and account finds
+  it by the token or any known gateway address. Otherwise it takes only the counts, once a gateway lists such an address or has the same cluster key.
+  Set `state_file` if every address may change, or that directory is read-only or temporary. The file is removed once its records are stored and a desktop's client has confirmed the last
+  frame or its close; a default one also when the clock and the tokens make it 30 days old and 1,024 newer ones exist.
+- A desktop's file keeps its next frame index. Without it, frames before the first grant repeat indexes. Submitting so early beside a running
+  predecessor leaves that 512 indexes, and the unused ones become `encoder_skipped`. Its later frames fail with `VUORA_ERROR_CLOSED`,
+  or on Windows are `encoder_skipped` if they reach no gateway.
+- An end that opens beside a running one takes over its file at admission. Until then a `.held` link keeps that file for a restart,
+  and until a desktop is active a `.predecessor` link lets a restart continue after both desktops' indexes. On Windows, the running end's close removes that file.

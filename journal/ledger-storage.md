@@ -122,3 +122,21 @@ was only reordered, was still in the tunnel, or had been dropped by an overflow 
 
 A true loss in the last 10 ms of a connection is now `unknown` too, and so is one in the last 600 ms if it ever tried the tunnel.
 With it, 12 of 12 saturated runs kept `ledger_delivery`, each on 8 cores of a 32-core VM. That is too few to prove a gain over 1 in 24.
+
+## The mirror, slot files and the cost of a send
+
+Every 75 ms, a gateway also sends its changed records to a gateway on another host, its mirror. The mirror keeps them in memory, with
+each connection's previous minute, and logs them if the updates stop for 2 s. A silent mirror is replaced after 1 s.
+Gateways share a host if their peer addresses name the same one. A gateway that has once
+found no mirror on another host also keeps one on its own. A mirror that is cut off logs running connections as `may_lack_tail`,
+so their gateway uploads newer entries at once, at most every 5 s.
+
+If neither endpoint confirms a count, the gateway writes that record to the archive and to two other gateways at once.
+
+A copy of a data directory never uses the original's slots. A slot file that holds records outlasts a wiped directory until
+the host restarts, and the log names it.
+
+Rows that release 0.2.0 archived are checked only in part. Minutes are checked with `--history`, and for connections that cross a boundary of the range.
+
+`build/benchmarks/ledger_cost DIR 1000 60` records 130,000 sends a second on 1,000 sessions. In the worst of three runs of release 0.3.0
+on an idle 8-core EPYC VM, a send took 504 ns with cold caches.

@@ -36,3 +36,10 @@ database shared a saturated host. A stop of the whole fleet still queues on the 
 for each owner of the records would end that, but a batch must commit together with its watermark.
 
 Segments older than two hours keep their large batches, so that a wiped archive refills as fast as before.
+
+## Rules of the connection
+
+A gateway tries the last
+known primary first, gives up a host that acknowledges nothing for 5 s, and cancels a statement that times out.
+A gateway keeps one connection for its uploads if at most 60% of `max_connections` are in use when it connects. Otherwise it connects for each upload,
+on average every 4 s at most. PgBouncer works in session and transaction mode. Each write commits synchronously, even where `synchronous_commit` is off.

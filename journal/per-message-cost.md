@@ -60,7 +60,7 @@ about the small changes. Each row's pair shared a VM.
 
 | Change | Cores | In the profile |
 | --- | --- | --- |
-| [Pass-through](../docs/security.md#pass-through) on both hops, under the profiler | 4.05 to 4.04 | Cipher and libc: 14.3 to 9.2% |
+| [Pass-through](../docs/security.md#records-and-datagrams) on both hops, under the profiler | 4.05 to 4.04 | Cipher and libc: 14.3 to 9.2% |
 | The same on four workers, with steal time | 3.32 to 3.11 | |
 | Four workers in place of seven | About 3.5 to 3.13; sleeps 9,750 to 6,070 a second | |
 | Flat timer table, tags before copies, no second wait after a moderated sleep | 3.11 to 2.92 and 2.98 | |

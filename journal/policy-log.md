@@ -99,3 +99,21 @@ Their fleets now share one archive, because a file on each host is refused. That
   nobody presents for 72 hours, can return.
 - An overlap that ends while every host is switched off ends by the wall clock only. A backward step then revives the key, until the log's clock has counted the overlap.
 - If a restore discards an unconfirmed end from a fast clock, a token that names it outlives a later end with a lower time.
+
+## Storage, connections and clocks
+
+The log is hash-chained revisions in the tables `policy_head` and `policy_log`.
+A disk counts as current after a restart only if
+`/dev/shm/vuora-policy-*` shows that, and otherwise once it has caught up.
+
+The first 8 members keep a connection to the database for the log. Any other connects at its start, and when it has heard from none of them. At rest, a gateway makes about
+3 calls a second to its peers and answers at most 32 pollers, whatever the fleet's size.
+
+- A token names the last end and weight change that its issuer had, and every later one applies to it. Those requests and a rotation
+  therefore wait up to a second for every gateway, except one that has been silent since a call timed out within the last 2 s.
+  If a gateway that has missed an end issues a token for that session id, the end applies to that token too.
+- A token that `--key-file` signs has only its issue time, which a renewal limits to the present. A change applies to it if the change has the
+  later time. An end also does if a running gateway has seen the token, or if any gateway accepted it before its issue time.
+- The log has its own clock, which advances only by the monotonic time of the gateways' hosts. A session's entry is deleted once it is 72 hours old by that clock and
+  by the wall clocks. From then on, the fleet refuses every token that was issued before the entry.
+- Earlier keys retire when either clock reaches the end of the overlap, and for good when the log's does.

@@ -77,7 +77,7 @@ It was therefore measured again on a third VM. The TypeError recurred. Both time
 
 These were recorded at aa5d194, before 350dc1b. Each is the worst of three runs, in seconds.
 
-| `vuora ledger` on [a month of history](../docs/ledger.md#cost) | SQLite | PostgreSQL |
+| `vuora ledger` on a month of history | SQLite | PostgreSQL |
 | --- | --- | --- |
 | One session by minute: 21,120 rows | 0.22 | 0.23 |
 | One account | 0.06 | 0.16 |
