@@ -317,6 +317,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     if (update.progress) frames_.set_progress(*update.progress);
     client_round_trip_ = client.round_trip.to_duration();
     if (primary_->reaches_counterpart()) input_.record_contact(update_time - client.silence, now);
+    observer_.handle_client_silence(client.silence - client_round_trip_, now);
     if (end_time_) {
       const Duration contact_delay = update_time - client.silence - client.round_trip.to_duration() - *end_time_;
       has_contact_after_end_ = has_contact_after_end_ || (contact_delay > 0ns && contact_delay < kMaxEndContactDelay);

@@ -31,6 +31,8 @@ class DesktopObserver : public EndpointObserver {
   }
   /// An epoch has started, and the client has proven its keys. It has been sent no content in this epoch.
   virtual void handle_client_arrival(MoveCause /*cause*/, Timestamp /*now*/) {}
+  /// The primary has heard nothing from the client for `silence`, beyond their round trip.
+  virtual void handle_client_silence(Duration /*silence*/, Timestamp /*now*/) {}
   virtual void handle_input_request(bool /*is_requested*/, Timestamp /*now*/) {}
 };
 

@@ -56,7 +56,9 @@ class DesktopFanOut final : public ObservedDesktop, private DesktopObserver, pri
 
   [[nodiscard]] Timestamp get_next_timeout() const override {
     Timestamp timeout = std::min(user_->get_next_timeout(), keyframes_.get_grant_time());
-    for (const ObserverFlow& flow : flows_) timeout = std::min(timeout, flow.get_session().get_next_timeout());
+    for (const ObserverFlow& flow : flows_) {
+      timeout = std::min({timeout, flow.get_session().get_next_timeout(), flow.get_input_return_time()});
+    }
     return timeout;
   }
 
@@ -222,6 +224,7 @@ class DesktopFanOut final : public ObservedDesktop, private DesktopObserver, pri
         abandon_flow(flow, now);
       }
       if (session.is_closing() || flow.has_left(now)) announce_departure(flow, now);
+      if (now >= flow.get_input_return_time()) hand_over_input(nullptr, now);
     }
     flows_.remove_if([this](const ObserverFlow& flow) {
       if (!flow.get_session().is_closed()) return false;

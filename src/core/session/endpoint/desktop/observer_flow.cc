@@ -6,6 +6,8 @@ namespace vuora {
 namespace {
 
 constexpr Duration kObserverLeaveTimeout = 3s;
+/// An observer that is absent or silent for this long loses the input. A static screen's heartbeats are 500 ms apart.
+constexpr Duration kInputOwnerTimeout = 750ms;
 /// Until then, an observer that returns gets the true reason for each frame that it has missed.
 constexpr Duration kObserverFlowTimeout = 60s;
 
@@ -37,6 +39,10 @@ bool ObserverFlow::has_expired(Timestamp now) const {
   // A client that is still closing causes invitations, which must not start another flow.
   const bool has_ended = session_->get_client_presence() == ClientPresence::ended;
   return absence_time_ <= now - (has_ended ? kMaxCloseDuration : kObserverFlowTimeout);
+}
+
+Timestamp ObserverFlow::get_input_return_time() const {
+  return has_input_ && absence_time_ != kNever ? absence_time_ + kInputOwnerTimeout : kNever;
 }
 
 bool ObserverFlow::poll_absence(Timestamp now) {
@@ -90,6 +96,10 @@ void ObserverFlow::handle_client_arrival(MoveCause cause, Timestamp now) {
   absence_time_ = kNever;
   announce_state(true, has_input_, now);
   owner_.handle_arrival(*this, cause, now);
+}
+
+void ObserverFlow::handle_client_silence(Duration silence, Timestamp now) {
+  if (silence >= kInputOwnerTimeout) owner_.handle_takeover_request(*this, false, now);
 }
 
 std::optional<ObserverRefusalReason> ObserverFlow::handle_invitation(const Token& token, GatewayId /*gateway_id*/,

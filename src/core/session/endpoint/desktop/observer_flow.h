@@ -37,6 +37,8 @@ class ObserverFlow final : private DesktopObserver {
   [[nodiscard]] bool has_left(Timestamp now) const;
   /// Returns whether it has left so long ago that the flow is of no more use.
   [[nodiscard]] bool has_expired(Timestamp now) const;
+  /// Returns when its absence returns the input to the user, or kNever.
+  [[nodiscard]] Timestamp get_input_return_time() const;
   /// Returns true if the absence has just begun.
   bool poll_absence(Timestamp now);
   /// Closes without ending the session for its observer, which may return or find another desktop.
@@ -68,6 +70,7 @@ class ObserverFlow final : private DesktopObserver {
     owner_.handle_takeover_request(*this, is_requested, now);
   }
   void handle_client_arrival(MoveCause cause, Timestamp now) override;
+  void handle_client_silence(Duration silence, Timestamp now) override;
   [[nodiscard]] std::optional<ObserverRefusalReason> handle_invitation(const Token& token, GatewayId gateway_id,
                                                                        std::span<const GatewayAddresses> gateways,
                                                                        Timestamp now) override;

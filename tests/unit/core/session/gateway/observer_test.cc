@@ -196,11 +196,39 @@ TEST_F(ObserverTest, TrainerTakesOverTheInputAndEachHandoverReleasesTheKeys) {
 
   EXPECT_THAT(desktop_->inputs, ElementsAre("user", "reset", "trainer", "reset", "user", "reset", "reset", "user"));
   EXPECT_THAT(desktop_->observer_changes,
-              ElementsAre("7 present", "7 has_input", "7 present", "7 has_input", "7 absent"));
+              ElementsAre("7 present", "7 has_input", "7 present", "7 has_input", "7 present", "7 absent"));
   EXPECT_THAT(user_->input_ownerships, ElementsAre(false, true, false, true));
   EXPECT_THAT(trainer.input_ownerships, ElementsAre(true, false, true));
   EXPECT_THAT(desktop_->observer_audio_senders, ElementsAre(7));
 }
+
+/// The parameters are whether the trainer's connections are reset, and whether the screen is static.
+class VanishingTrainerTest : public ObserverTest, public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(VanishingTrainerTest, InputReturnsToTheUserWithinAboutOneSecond) {
+  const auto [is_killed, is_static] = GetParam();
+  start_session();
+  FleetClient& trainer = start_observer(7, "watch,input");
+  fleet_.run_for(1s);
+  if (is_static) desktop_->frame_sizes = {0};
+  for (int trial = 0; trial < (is_killed ? 1 : 10); ++trial) {
+    request_input(trainer, true);
+    fleet_.run_for(5s + (trial * 70ms));
+    ASSERT_FALSE(user_->session->has_input());
+    if (is_killed) trainer.kill_process();
+    trainer.is_link_down = true;
+    const Timestamp start_time = get_time();
+    while (!user_->session->has_input() && get_time() < start_time + 6s) fleet_.run_for(10ms);
+    EXPECT_LE(to_milliseconds(get_time() - start_time), 1'000) << "trial " << trial;
+    send_input(*user_, "user");
+    EXPECT_EQ(desktop_->inputs.back(), "user");
+    trainer.is_link_down = false;
+    fleet_.run_for(3s);
+    EXPECT_TRUE(is_killed || !trainer.session->has_input());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ResetAndScreen, VanishingTrainerTest, testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_F(ObserverTest, TrainerKeepsTheInputAcrossAFailoverAndAChangeOfTheUsersClient) {
   start_session();
