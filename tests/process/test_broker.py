@@ -31,6 +31,7 @@ def test_session_list_covers_the_fleet_and_names_a_missing_gateway(fleet, open_s
     assert len(gateways[0].run_command("session", "list")) == 3
     rows = gateways[1].run_command("session", "list", "--account", ACCOUNT)
     assert [(row["session_id"], row["account"]) for row in rows] == [(0, ACCOUNT), (2, ACCOUNT)]
+    assert list(rows[0])[11:13] == ["client_address", "gateway_id"]  # The last columns of release 0.3.0.
     assert len({row["client_address"] for row in rows if row["client_address"].startswith("127.0.0.1:")}) == 2
     assert gateways[0].send_request("GET", "/v1/sessions?acount=other")[0] == 400
 

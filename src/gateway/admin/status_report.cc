@@ -61,30 +61,33 @@ Json convert_audio_jitter(const AudioCounters& audio) {
   return audio.received_count > 0 ? Json(audio.jitter_us / 1e3) : Json();
 }
 
-Json describe_session_status(const SessionStatus& session) {
+/// A `gateway_id` becomes a column. New columns go last, so that readers of the CSV can keep their indexes.
+Json describe_session_status(const SessionStatus& session, std::optional<GatewayId> gateway_id = std::nullopt) {
   const LedgerTotals totals =
       derive_totals({.gateway = GatewayCopy{session.gateway_record}, .client = session.client_record});
-  return {{"session_id", session.session_id},
-          {"account", session.account},
-          {"role", session.epoch != 0 ? "primary" : "standby"},
-          {"epoch", session.epoch},
-          {"weight", session.weight},
-          {"bottleneck", get_enum_name(session.bottleneck)},
-          {"offered_mbps", session.offered_rate.to_mbps()},
-          {"target_mbps", session.rate_target.to_mbps()},
-          {"share_mbps", session.fair_share.to_mbps()},
-          {"link_mbps", session.path.estimate.capacity.to_mbps()},
-          {"shown_frames", totals.shown_frame_count},
-          {"lost_frames", sum_causes(totals.lost_frame_counts)},
-          {"monitors", session.monitor_count},
-          {"audio_down_loss_percent", compute_audio_loss_percent(session.client_record.downstream_audio.value)},
-          {"audio_down_jitter_ms", convert_audio_jitter(session.client_record.downstream_audio.value)},
-          {"audio_up_loss_percent", compute_audio_loss_percent(session.client_record.upstream_audio.value)},
-          {"audio_up_jitter_ms", convert_audio_jitter(session.client_record.upstream_audio.value)},
-          {"client_address", session.client_address ? Json(format_address(*session.client_address)) : Json()},
-          {"observed_session_id", session.observer ? Json(session.observer->observed_session_id) : Json()},
-          {"observer_name", session.observer ? Json(session.observer->name) : Json()},
-          {"permissions", session.observer ? Json(format_permissions(session.observer->permissions)) : Json()}};
+  Json row{{"session_id", session.session_id},
+           {"account", session.account},
+           {"role", session.epoch != 0 ? "primary" : "standby"},
+           {"epoch", session.epoch},
+           {"weight", session.weight},
+           {"bottleneck", get_enum_name(session.bottleneck)},
+           {"offered_mbps", session.offered_rate.to_mbps()},
+           {"target_mbps", session.rate_target.to_mbps()},
+           {"share_mbps", session.fair_share.to_mbps()},
+           {"link_mbps", session.path.estimate.capacity.to_mbps()},
+           {"shown_frames", totals.shown_frame_count},
+           {"lost_frames", sum_causes(totals.lost_frame_counts)},
+           {"client_address", session.client_address ? Json(format_address(*session.client_address)) : Json()}};
+  if (gateway_id) row["gateway_id"] = *gateway_id;
+  row.update({{"monitors", session.monitor_count},
+              {"audio_down_loss_percent", compute_audio_loss_percent(session.client_record.downstream_audio.value)},
+              {"audio_down_jitter_ms", convert_audio_jitter(session.client_record.downstream_audio.value)},
+              {"audio_up_loss_percent", compute_audio_loss_percent(session.client_record.upstream_audio.value)},
+              {"audio_up_jitter_ms", convert_audio_jitter(session.client_record.upstream_audio.value)},
+              {"observed_session_id", session.observer ? Json(session.observer->observed_session_id) : Json()},
+              {"observer_name", session.observer ? Json(session.observer->name) : Json()},
+              {"permissions", session.observer ? Json(format_permissions(session.observer->permissions)) : Json()}});
+  return row;
 }
 
 Json describe_minute(const MinuteTotals& minute) {
@@ -238,8 +241,7 @@ Json list_active_sessions(const GatewaySnapshot& snapshot, const std::optional<s
   Json rows = Json::array();
   for (const SessionStatus& session : snapshot.status.sessions) {
     if (session.epoch == 0 || (account && account != session.account)) continue;
-    rows.emplace_back(describe_session_status(session))["gateway_id"] = snapshot.config.gateway_id;
-    rows.back().erase("role");
+    rows.emplace_back(describe_session_status(session, snapshot.config.gateway_id)).erase("role");
   }
   return rows;
 }
