@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(vuora VERSION 0.3.0 DESCRIPTION "Fair, paced remote desktop streaming" LANGUAGES C CXX)
+project(vuora VERSION 0.4.0 DESCRIPTION "Fair, paced remote desktop streaming" LANGUAGES C CXX)
 
 # A project that includes this one, as with FetchContent, gets only libvuora by default.
 string(COMPARE NOTEQUAL "${PROJECT_SOURCE_DIR}" "${CMAKE_SOURCE_DIR}" is_subproject)
