@@ -16,7 +16,7 @@ CommandAction define_status_options(CLI::App& command) {
       ->needs(session);
   add_integer_option<GatewayId>(command, "--gateway", query.gateway_id, "Show this gateway")->excludes(session);
   command.add_option("--table", query.table_name,
-                     "Print only this table: gateways, zones, sessions, ledger or history");
+                     "Print only this table: gateways, zones, sessions, ledger, accounts, history or observers");
   options->add_options(command);
   return [options] {
     return options->run_operation([&](AdminClient& client) { print_status(client, options->query, options->format); });

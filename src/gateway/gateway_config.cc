@@ -42,15 +42,15 @@ std::vector<Setting> declare_settings(GatewayConfig& config) {
   return {
       {"gateway_id", bind_number(core.gateway_id, 0, kMaxGatewayId), "Identifier, unique in the fleet"},
       {"zone", bind_string(core.zone), "Failure domain, such as an availability zone or a rack"},
-      {"data_directory", bind_path(config.data_directory), "Directory of the ledger log and the policy table"},
+      {"data_directory", bind_path(config.data_directory), "Directory of the ledger log and the policy log"},
       {"key_file", bind_path(config.key_file), "Cluster key file, from `vuora key generate`"},
       {"uplink_mbps", bind_number(config.uplink_mbps, 1, 400'000), "Wire rate of the uplink"},
       {"max_sessions", bind_number(core.max_sessions, 1, 100'000), "Limit on active sessions"},
-      {"thread_count", bind_number(core.shard_count, 0, kMaxShardCount), "Worker threads; 0 selects by capacity"},
+      {"thread_count", bind_number(core.shard_count, 0, kMaxShardCount), "Workers; 0 selects by capacity"},
       {"handshake_core_count", bind_number(core.handshake_budget.core_count, 0, 64),
        "CPU time for handshakes, in cores; 0 selects a quarter of the cores, at most 2"},
 
-      {"desktop_bind", bind_string(config.desktop.bind_address), "TCP address for desktops"},
+      {"desktop_bind", bind_string(config.desktop.bind_address), "TCP and UDP address for desktops"},
       {"desktop_advertise", bind_string(config.desktop.advertised_address), "Address that desktops connect to"},
       {"client_bind", bind_string(config.client.bind_address), "TCP and UDP address for clients"},
       {"client_advertise", bind_string(config.client.advertised_address), "Address that clients connect to"},

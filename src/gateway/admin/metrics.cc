@@ -229,7 +229,7 @@ void add_fleet_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
   metrics.add_value("fleet_members", "Gateways in this gateway's list.", snapshot.member_count);
   metrics.add_value("directory_connected", "0 while the registration or the watch in etcd fails.",
                     snapshot.is_directory_connected);
-  metrics.add_value("policy_synchronized", "0 while the gateway catches up and refuses every token.",
+  metrics.add_value("policy_synchronized", "0 while the gateway catches up and admits no new session.",
                     snapshot.is_policy_synchronized);
   metrics.add_value("policy_entries", "Entries in the policy table.", snapshot.policy_entry_count);
   metrics.add_value("policy_reconciliation_age_seconds", "Time since the policy log was known to be current.",

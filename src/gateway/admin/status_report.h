@@ -9,7 +9,7 @@
 
 namespace vuora {
 
-/// Replaces the Availability as the `state` of a gateway that refuses every token.
+/// Replaces the Availability as the `state` of a gateway that admits no new session.
 inline constexpr std::string_view kCatchingUpState = "catching_up";
 
 [[nodiscard]] std::string_view get_gateway_state(const GatewaySnapshot& snapshot);
