@@ -123,14 +123,6 @@ std::optional<FleetMember> Fleet::find_member(GatewayId gateway_id) const {
   return members.empty() ? std::nullopt : std::optional(members.front());
 }
 
-std::set<GatewayId> Fleet::get_peer_ids() const {
-  const std::scoped_lock lock(mutex_);
-  std::set<GatewayId> ids;
-  std::ranges::transform(members_, std::inserter(ids, ids.end()), get_member_id);
-  ids.erase(get_local_id());
-  return ids;
-}
-
 WallTime Fleet::get_change_time() const {
   const std::scoped_lock lock(mutex_);
   return change_time_;

@@ -53,7 +53,6 @@ class Fleet {
   [[nodiscard]] std::size_t get_member_count() const;
   [[nodiscard]] bool has_member(GatewayId gateway_id) const;
   [[nodiscard]] std::optional<FleetMember> find_member(GatewayId gateway_id) const;
-  [[nodiscard]] std::set<GatewayId> get_peer_ids() const;
   [[nodiscard]] WallTime get_change_time() const;
   /// Returns up to `max_count` other members, chosen and ordered at random.
   [[nodiscard]] std::vector<FleetMember> sample_peers(std::size_t max_count = SIZE_MAX) const;

@@ -1,5 +1,5 @@
-// tests/fixtures/run-v1 and run-0.2.0 are what `vuora run` of the releases 350dc1b and d3f05dc wrote, without nodes and
-// logs. The ring files of the killed gateway are cut off after their rows.
+// tests/fixtures/run-v1, run-0.2.0 and run-0.3.0 are what `vuora run` of the releases 350dc1b, d3f05dc and 779f3ce
+// wrote, without nodes and logs. The ring files of a killed gateway are cut off after their rows.
 
 #include <gmock/gmock.h>
 
@@ -43,7 +43,9 @@ TEST_P(StoredRunTest, ExportsTheValuesThatTheReleaseExported) {
   EXPECT_EQ(table_count, GetParam().second);
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, StoredRunTest, testing::Values(std::pair{"run-v1", 16}, std::pair{"run-0.2.0", 17}));
+INSTANTIATE_TEST_SUITE_P(Releases, StoredRunTest,
+                         testing::Values(std::pair{"run-v1", 16}, std::pair{"run-0.2.0", 17},
+                                         std::pair{"run-0.3.0", 16}));
 
 }  // namespace
 }  // namespace vuora
