@@ -24,3 +24,15 @@ Two first guesses were wrong, and lost or invented ends on a real cluster. `sess
 a reused session id counts from 1 again, so no other start may lie between the two, and a final end is never withdrawn.
 
 The order is not causal: two gateways upload independently, so a move can precede its start. Holding a move back would need a timeout for starts that were lost.
+
+## Times after a rebuild
+
+An empty or restored archive gets the newest log files first. An event took the first minute of the upload that inserted it, so after a wipe under load, 44 of 499 starts and moves were 60 to 142 s late.
+A wrong time could also make a session's start look like a reuse of its id, and so invent an end.
+
+| Option | Verdict |
+| --- | --- |
+| Upload the oldest file first | It delays current records, and another gateway's copy can still arrive first. |
+| Store the activation time in the record | Exact, but a further record format, and no help for stored records. |
+| Subtract the record's active seconds, and let each of the gateway's own entries lower the time | Chosen. It is at most one minute late until the first entry arrives. An endpoint's copy lowers nothing. |
+| Also hold a move until its start has arrived | A session whose start has expired or was lost would have every event delayed by the timeout, which must cover a rebuild's 80 s. |

@@ -19,6 +19,14 @@ std::chrono::seconds get_active_duration(const GatewayCopy& copy) {
   return std::chrono::seconds{std::accumulate(seconds.begin(), seconds.end(), std::int64_t{0})};
 }
 
+/// Returns the latest minute in which the connection of an entry for `minute` can have become active.
+Minute find_latest_start(Minute minute, const GatewayCopy& copy) {
+  // An endpoint's copy is not trusted to name a start that is longer ago.
+  const auto duration = std::min<std::chrono::seconds>(get_active_duration(copy), kMaxLostDuration);
+  if (duration <= 1min + kActiveDurationError) return minute;
+  return floor_to_minute(clamp_entry_time(minute + 1min - duration + kActiveDurationError));
+}
+
 }  // namespace
 
 void ConnectionHistory::add_entry(const LedgerEntry& entry) {
@@ -42,13 +50,21 @@ void ConnectionHistory::merge_inner_entries(MinuteRange minutes) {
 bool ConnectionHistory::add_start_entry() {
   const auto& [minute, first] = *entries_.begin();
   if (!first.gateway || first.gateway->origin == RecordOrigin::live) return false;
-  // An endpoint's copy is not trusted to name a start that is longer ago.
-  const auto duration = std::min<std::chrono::seconds>(get_active_duration(*first.gateway), kMaxLostDuration);
-  if (duration <= 1min + kActiveDurationError) return false;
+  const Minute start = find_latest_start(minute, *first.gateway);
+  if (start == minute) return false;
   GatewayCopy copy{.record = {.identity = first.get_identity()}, .timing = {CopyTiming::within_minute}};
   copy.record.identity.epoch = 0;
-  add_entry({floor_to_minute(clamp_entry_time(minute + 1min - duration + kActiveDurationError)), first.account, copy});
+  add_entry({start, first.account, copy});
   return true;
+}
+
+Minute ConnectionHistory::estimate_activation_minute() const {
+  for (const auto& [minute, entry] : entries_) {
+    if (entry.get_identity().epoch == 0) continue;
+    if (!entry.gateway) return minute;
+    if (!entry.gateway->record.activations.value.is_reroute_only) return find_latest_start(minute, *entry.gateway);
+  }
+  return entries_.rbegin()->first;
 }
 
 std::optional<MinuteRange> ConnectionHistory::find_lost_minutes(Minute boundary) const {

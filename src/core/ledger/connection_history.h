@@ -48,6 +48,9 @@ class ConnectionHistory {
   /// The sum equals the totals of get_latest_entry(now).
   [[nodiscard]] std::vector<MinuteTotals> compute_minute_totals(WallTime now = WallTime::max()) const;
 
+  /// Returns the minute of the first start or move. Without that minute's entry, the result may be one minute later.
+  [[nodiscard]] Minute estimate_activation_minute() const;
+
   /// Returns the minutes around `boundary` whose entries are lost, if traffic from before it may count after it.
   [[nodiscard]] std::optional<MinuteRange> find_lost_minutes(Minute boundary) const;
 

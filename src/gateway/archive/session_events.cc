@@ -27,7 +27,8 @@ bool has_ended_epoch(const GatewayCopy& copy, GatewayId uploader_id) {
 }
 
 /// Gives a number to a batch of the events that are ready, or -1 to an end that another epoch has followed.
-/// Epochs with another start between them belong to different uses of a session id.
+/// Epochs with another start between them belong to different uses of a session id. A session's only start is no such
+/// one, although a late upload can give it a later time than a move of its minute.
 void number_ready_events(SqlConnection& connection) {
   const std::string ready_rows =
       fmt::format("ledger_events AS e WHERE number = 0 AND ready_ms <= {}", read_database_time(connection).count());
@@ -49,6 +50,8 @@ void number_ready_events(SqlConnection& connection) {
                       AND NOT EXISTS (SELECT 1 FROM ledger_events AS reuse
                         WHERE reuse.session_id = own.session_id AND reuse.connection_id <> own.connection_id
                           AND reuse.is_end = 0 AND reuse.cause = ?
+                          AND (SELECT COUNT(*) FROM ledger_events
+                               WHERE session_id = own.session_id AND is_end = 0 AND cause = reuse.cause) > 1
                           AND (reuse.time_ms > own.time_ms AND reuse.time_ms <= later.time_ms
                             OR later.time_ms < own.time_ms AND reuse.time_ms <= own.time_ms
                               AND (reuse.time_ms > later.time_ms OR own.cause = reuse.cause)))) AS is_followed
@@ -67,6 +70,7 @@ void write_session_events(SqlConnection& connection, GatewayId uploader_id, cons
   if (contents.empty()) return;
   const std::chrono::milliseconds now = read_database_time(connection);
   std::vector<SqlValues> activation_rows;
+  std::vector<SqlValues> untrusted_activation_rows;
   std::vector<SqlValues> end_rows;
   for (const auto& [key, history] : contents) {
     const LedgerEntry latest = history.get_latest_entry(WallTime::min());
@@ -80,13 +84,9 @@ void write_session_events(SqlConnection& connection, GatewayId uploader_id, cons
                         (now + delay).count(), std::clamp(now, start, start + 1min - 1ms).count(),
                         record.identity.gateway_id, record.identity.epoch, latest.account, cause);
     };
-    const auto activation = std::ranges::find_if(history.get_entries(), [](const auto& item) {
-      return item.second.get_identity().epoch != 0 &&
-             !(item.second.gateway && item.second.gateway->record.activations.value.is_reroute_only);
-    });
-    activation_rows.push_back(
-        encode_event(false, activation != history.get_entries().end() ? activation->first : latest.get_minute(),
-                     get_enum_name(record.activation_cause), {}));
+    (latest.gateway->origin == RecordOrigin::handover ? untrusted_activation_rows : activation_rows)
+        .push_back(
+            encode_event(false, history.estimate_activation_minute(), get_enum_name(record.activation_cause), {}));
     if (!has_ended_epoch(*latest.gateway, uploader_id)) continue;
     const std::optional<CloseReason> reason = record.close_reason.value;
     // A client that closes may be replaced by another, while the desktop runs on.
@@ -94,7 +94,11 @@ void write_session_events(SqlConnection& connection, GatewayId uploader_id, cons
     end_rows.push_back(encode_event(true, latest.get_minute(), reason ? get_enum_name(*reason) : std::string_view(),
                                     is_final ? 0ms : kSuccessorTimeout));
   }
-  insert_rows(connection, "ledger_events", std::move(activation_rows), "DO NOTHING");
+  // An empty or restored archive gets the newest entries first.
+  insert_rows(connection, "ledger_events", std::move(activation_rows),
+              R"((session_id, connection_id, is_end) DO UPDATE SET time_ms = excluded.time_ms
+                 WHERE excluded.time_ms < existing.time_ms)");
+  insert_rows(connection, "ledger_events", std::move(untrusted_activation_rows), "DO NOTHING");
   insert_rows(connection, "ledger_events", std::move(end_rows),
               R"((session_id, connection_id, is_end) DO UPDATE SET ready_ms = excluded.ready_ms, cause = excluded.cause
                  WHERE existing.number = 0 AND length(existing.cause) = 0 AND length(excluded.cause) > 0)");

@@ -550,6 +550,30 @@ TEST_P(SessionEventTest, EachUseOfASessionIdHasItsOwnEnd) {
             "start 1 session_start;move 2 drain;move 3 drain;end 3 idle_timeout;");
 }
 
+TEST_P(SessionEventTest, StartKeepsItsMinuteIfTheNewestEntriesArriveFirst) {
+  const auto upload_minute = [&](Minute minute, std::uint32_t active_seconds, RecordOrigin origin) {
+    LedgerEntry entry = make_epoch(1, origin);
+    entry.time = minute;
+    entry.gateway.value().record.bottleneck_seconds[Bottleneck::encoder] = active_seconds;
+    upload_entry(1, entry);
+    return (floor_to_minute(read_page({}).value().at(0).time) - kFirstMinute).count();
+  };
+  // The session started 30 s into the first minute, and the newest entry is from 10 s into its minute.
+  EXPECT_EQ(upload_minute(kFirstMinute + 90min, (90 * 60) - 20, RecordOrigin::live), 1);
+  EXPECT_EQ(upload_minute(kFirstMinute, 30, RecordOrigin::live), 0);
+  EXPECT_EQ(upload_minute(kFirstMinute + 91min, 91 * 60, RecordOrigin::live), 0);
+  EXPECT_EQ(upload_minute(kFirstMinute + 91min, 100'000, RecordOrigin::handover), 0);
+}
+
+TEST_P(SessionEventTest, LateStartBetweenTwoMovesEndsNoEpoch) {
+  for (const Epoch epoch : {2, 1, 3}) {
+    upload_entry(epoch, epoch < 3 ? make_epoch(epoch, RecordOrigin::final, CloseReason::session_moved)
+                                  : make_epoch(epoch, RecordOrigin::live));
+  }
+  execute_sql("UPDATE ledger_events SET time_ms = CASE epoch WHEN 2 THEN 1 WHEN 1 THEN 2 ELSE 3 END");
+  EXPECT_THAT(read_events(true), testing::AllOf(HasSubstr("move 3"), testing::Not(HasSubstr("end"))));
+}
+
 TEST_P(SessionEventTest, EpochWithoutASuccessorEndsAfterATimeout) {
   upload_entry(1, make_epoch(1, RecordOrigin::final, CloseReason::idle_timeout));
   EXPECT_EQ(read_events(), "start 1 session_start;");
