@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -43,15 +44,28 @@ class BufferPool {
   [[nodiscard]] PooledBuffer copy_bytes(ByteView bytes);
   [[nodiscard]] std::size_t get_cached_bytes() const { return cached_bytes_; }
 
+  /// Ends a period. The buffers that stayed cached throughout it are idle, until they are acquired.
+  void mark_idle_buffers();
+  /// Frees the largest idle buffer, after passing all of its capacity to `handle_memory`. Returns that capacity, which
+  /// is 0 if no buffer is idle.
+  std::size_t free_idle_buffer(const std::function<void(MutableByteView)>& handle_memory);
+
  private:
   friend class PooledBuffer;
   static constexpr std::size_t kSizeClassCount = 256;
+
+  /// Both counts are of the least recently released buffers.
+  struct FreeList {
+    std::vector<std::unique_ptr<std::uint8_t[]>> buffers;
+    std::uint32_t unused_count = 0;  // In this period.
+    std::uint32_t idle_count = 0;
+  };
 
   void release_buffer(std::uint8_t* data, std::size_t size);
 
   std::size_t max_cached_bytes_;
   std::size_t cached_bytes_ = 0;
-  std::array<std::vector<std::unique_ptr<std::uint8_t[]>>, kSizeClassCount> free_lists_;
+  std::array<FreeList, kSizeClassCount> free_lists_;
 };
 
 }  // namespace vuora

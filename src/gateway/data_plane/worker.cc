@@ -48,6 +48,7 @@ void log_lost_segmentation(const SocketAddress& address) {
 Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_socket, FileDescriptor ingest_socket,
                std::unique_ptr<GatewayTracer> tracer, QuicRouter* quic_router)
     : pool_(kMaxCachedBufferSize),
+      pool_trimmer_(pool_, get_monotonic_time()),
       tracer_(std::move(tracer)),
       shard_(core, shard_index, *this, pool_, tracer_.get(), generate_random<std::uint64_t>(), get_monotonic_time()),
       udp_socket_(std::move(udp_socket)),
@@ -144,6 +145,7 @@ EventCounts Worker::run_iteration() {
   ingest_socket_.flush_datagrams();
   flush_streams(now);
   if (flood_filter_.is_update_due(now)) update_flood_filter(now);
+  wake_time_ = std::min(wake_time_, pool_trimmer_.trim_pool(now));
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
   const bool has_input_left = !readable_streams_.is_empty() || ingest_socket_.has_backlog();
   shard_.record_iteration(std::max(readable_streams_.get_input_delay(now), ingest_socket_.get_input_delay(now)),

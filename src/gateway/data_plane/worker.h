@@ -8,6 +8,7 @@
 #include "core/session/gateway/gateway_shard.h"
 #include "gateway/data_plane/flood_filter.h"
 #include "gateway/data_plane/ingest_socket.h"
+#include "gateway/data_plane/pool_trimmer.h"
 #include "gateway/data_plane/stream_socket.h"
 #include "gateway/data_plane/tcp_statistics.h"
 #include "gateway/data_plane/wake_policy.h"
@@ -100,6 +101,7 @@ class Worker final : private GatewayIo {
   [[nodiscard]] Stream* find_stream(StreamId stream_id);
 
   BufferPool pool_;
+  PoolTrimmer pool_trimmer_;
   std::unique_ptr<GatewayTracer> tracer_;
   GatewayShard shard_;
   Epoll urgent_epoll_;

@@ -23,6 +23,26 @@ TEST(BufferPoolTest, CapacityCoversSizeWithLittleWaste) {
   }
 }
 
+TEST(BufferPoolTest, FreesOnlyBuffersThatWereUnusedForAWholePeriod) {
+  BufferPool pool;
+  const auto use_buffers = [&](std::size_t count, std::size_t size) {
+    std::vector<PooledBuffer> buffers(count);
+    for (PooledBuffer& buffer : buffers) buffer = pool.acquire_buffer(size);
+  };
+  const auto free_buffer = [&] { return pool.free_idle_buffer([](MutableByteView /*memory*/) {}); };
+  use_buffers(4, 4'096);
+  use_buffers(1, 1'024);
+  pool.mark_idle_buffers();
+  EXPECT_EQ(free_buffer(), 0U);
+
+  use_buffers(1, 4'096);
+  pool.mark_idle_buffers();
+  use_buffers(2, 4'096);
+
+  for (const std::size_t size : {4'096, 4'096, 1'024, 0}) EXPECT_EQ(free_buffer(), size);
+  EXPECT_EQ(pool.get_cached_bytes(), 8'192U);
+}
+
 TEST(BufferPoolTest, FreesBuffersBeyondCacheLimit) {
   BufferPool pool(3'000);
   std::vector<PooledBuffer> buffers(10);
