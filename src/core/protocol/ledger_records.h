@@ -93,7 +93,8 @@ struct TransportCounters {
   ReceiveCounters confirmed;                // From the client's newest feedback.
   EnumArray<DropCause, Traffic> recovered;  // Lost, then replaced by a retransmission or parity.
   EnumArray<DiscardCause, Traffic> discarded;
-  /// Each datagram of `sent` is in exactly one of the next six counters.
+  /// Each datagram and byte of `sent` is in exactly one of the next six counters. Messages in a frame's datagram count
+  /// only with their bytes.
   Traffic retransmitted;
   Traffic parity;
   Traffic probes;

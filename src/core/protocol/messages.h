@@ -172,6 +172,7 @@ struct DesktopHeartbeat {
 /// Followed in the same record by the frame's body.
 struct FrameHeader {
   DesktopHeartbeat heartbeat;
+  std::optional<CursorUpdate> cursor;  // One that has waited for this frame; see BatchDelays.
 };
 
 /// Asks the desktop to move the session, if another gateway grants a reservation.

@@ -15,6 +15,8 @@ constexpr Duration kSendRetryDelay = 1ms;
 constexpr Duration kBackgroundBurstDuration = 2ms;
 /// An encoder that obeys the smallest budget stays within this size.
 constexpr PayloadBytes kMaxOverdraftFrameSize = kMinKeyframeBudget * 2;
+/// The longest that the link may take for a datagram with a frame and messages, which delays the messages.
+constexpr Duration kMaxCombinedDuration = 150us;
 
 }  // namespace
 
@@ -89,6 +91,23 @@ std::optional<SentBurst> BurstWriter::plan_bulk_burst(WireBytes max_size, Timest
   return burst;
 }
 
+std::optional<SentBurst> BurstWriter::plan_combined_burst(const SentBurst& messages, Timestamp now) const {
+  const PathStatus& status = sources_.status;
+  const std::size_t message_size = messages.datagram_size - kControlOverhead;
+  if (messages.type != DatagramType::messages || message_size > UINT8_MAX || !status.is_measured) return std::nullopt;
+  std::optional<SentBurst> burst = plan_bulk_burst({}, now);
+  // Only a path without loss has lazy fragments. On another, one loss must not take both the frame and the messages.
+  if (!burst || !is_lazy_type(burst->type) || burst->first_fragment_index > 0 ||
+      sources_.frames.get_pending_size() != status.route.compute_wire_size(burst->datagram_size)) {
+    return std::nullopt;
+  }
+  burst->message_size = static_cast<std::uint8_t>(message_size);
+  burst->datagram_size += burst->message_size;
+  const bool fits = burst->datagram_size <= status.estimate.max_datagram_size &&
+                    status.route.compute_wire_size(burst->datagram_size) <= status.peak_rate * kMaxCombinedDuration;
+  return fits ? burst : std::nullopt;
+}
+
 DatagramType BurstWriter::select_fragment_type() const {
   if (is_link_limited_) return DatagramType::prompt_fragment;
   const bool is_lazy = sources_.status.estimate.loss_per_million < kMaxLazyLossPerMillion &&
@@ -105,8 +124,9 @@ bool BurstWriter::starts_train(const SentBurst& burst, Timestamp now) const {
 
 Burst BurstWriter::write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output, Timestamp now) {
   std::optional<SentBurst> plan =
-      traffic_class == TrafficClass::urgent ? plan_urgent_burst(now) : plan_bulk_burst(max_size, now);
+      traffic_class == TrafficClass::bulk ? plan_bulk_burst(max_size, now) : plan_urgent_burst(now);
   if (!plan || now < retry_time_) return {};
+  if (traffic_class == TrafficClass::combined) plan = plan_combined_burst(*plan, now).value_or(*plan);
 
   const bool is_challenge = plan->kind == BurstKind::challenge;
   const Route& route = is_challenge ? sources_.validator.get_candidate_route() : sources_.status.route;
@@ -117,7 +137,8 @@ Burst BurstWriter::write_burst(TrafficClass traffic_class, WireBytes max_size, M
   plan->set_route(route);
   written_burst_ = *plan;
   if (plan->has_fragments()) {
-    sources_.codec.seal_fragments(*plan, sent_before, sources_.frames.get_frame(plan->frame_serial), output);
+    sources_.codec.seal_fragments(*plan, sent_before, sources_.frames.get_frame(plan->frame_serial),
+                                  sources_.queue.get_payloads(*plan), output);
   } else {
     const ByteView payloads = is_challenge ? sources_.validator.get_challenge() : sources_.queue.get_payloads(*plan);
     sources_.codec.seal_control_burst(*plan, sent_before, payloads, output);
@@ -125,7 +146,8 @@ Burst BurstWriter::write_burst(TrafficClass traffic_class, WireBytes max_size, M
   return {.bytes = output.first(std::size_t{plan->datagram_count} * plan->datagram_size),
           .segment_size = plan->datagram_size,
           .traffic = plan->get_traffic(),
-          .route = route};
+          .route = route,
+          .has_fragments = plan->has_fragments()};
 }
 
 const SentBurst& BurstWriter::commit_burst(std::size_t accepted_count, bool has_send_error, Timestamp return_time) {

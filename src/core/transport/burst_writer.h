@@ -8,7 +8,8 @@
 namespace vuora {
 
 /// `urgent` is messages, path challenges and pings. `bulk` is repairs, frames, probes and bulk messages.
-enum class TrafficClass : std::uint8_t { urgent, bulk };
+/// `combined` is `urgent`, except that the messages share the datagram of a small frame that may leave now.
+enum class TrafficClass : std::uint8_t { urgent, bulk, combined };
 
 struct PathDemand {
   Timestamp urgent_time = kNever;  // When the pacer permits the pending urgent datagram; kNever if there is none.
@@ -24,6 +25,7 @@ struct Burst {
   Traffic traffic;
   Route route;
   bool permits_segmentation = true;
+  bool has_fragments = false;
 };
 
 /// Cuts a path's pending content into sealed bursts, within the pacer and the in-flight limit.
@@ -65,6 +67,8 @@ class BurstWriter {
   [[nodiscard]] Timestamp get_budget_time(const SentBurst& burst) const;
   [[nodiscard]] std::optional<SentBurst> plan_urgent_burst(Timestamp now) const;
   [[nodiscard]] std::optional<SentBurst> plan_bulk_burst(WireBytes max_size, Timestamp now) const;
+  /// Returns the datagram of a whole frame with the payload of `messages`, if that delays neither noticeably.
+  [[nodiscard]] std::optional<SentBurst> plan_combined_burst(const SentBurst& messages, Timestamp now) const;
   [[nodiscard]] DatagramType select_fragment_type() const;
   [[nodiscard]] bool starts_train(const SentBurst& burst, Timestamp now) const;
 

@@ -64,7 +64,7 @@ struct GatewayHeader {
   }
 };
 
-/// Follows the GatewayHeader of a fragment.
+/// Follows the GatewayHeader of a fragment. A payload's bytes beyond `body_size` are encoded messages.
 struct FragmentHeader {
   boost::endian::big_uint32_t frame_number;  // The low bits of the frame index.
   boost::endian::big_uint24_t body_size;

@@ -16,7 +16,7 @@ GatewayHeader GatewayDatagramCodec::build_header(const SentBurst& burst, Traffic
 }
 
 void GatewayDatagramCodec::seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame,
-                                          MutableByteView output) {
+                                          ByteView messages, MutableByteView output) {
   constexpr std::size_t kHeaderSize = sizeof(GatewayHeader) + sizeof(FragmentHeader);
   const Traffic datagram_traffic{1, burst.get_datagram_wire_size()};
   for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
@@ -26,8 +26,13 @@ void GatewayDatagramCodec::seal_fragments(const SentBurst& burst, Traffic sent_b
     const MutableByteView datagram = output.subspan(offset * burst.datagram_size, burst.datagram_size);
     std::memcpy(datagram.data(), &header, sizeof(header));
     std::memcpy(&datagram[sizeof(header)], &fragment_header, sizeof(fragment_header));
-    send_cipher_.seal_message(send_nonce_++, datagram.first(kHeaderSize), frame.get_payload(index),
-                              &datagram[kHeaderSize]);
+    ByteView payload = frame.get_payload(index);
+    if (!messages.empty()) {
+      std::memcpy(&datagram[kHeaderSize], payload.data(), payload.size());
+      std::memcpy(&datagram[kHeaderSize + payload.size()], messages.data(), messages.size());
+      payload = datagram.subspan(kHeaderSize, payload.size() + messages.size());
+    }
+    send_cipher_.seal_message(send_nonce_++, datagram.first(kHeaderSize), payload, &datagram[kHeaderSize]);
   }
 }
 

@@ -15,7 +15,9 @@ class GatewayDatagramCodec {
   /// Sets the path's datagram size, of which each header tells the client.
   void set_datagram_size(std::size_t size) { has_base_size_ = size >= kBaseDatagramSize; }
   /// Write the datagrams of `burst` to `output`. `sent_before` is the connection's traffic so far.
-  void seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame, MutableByteView output);
+  /// `messages` is empty, unless the burst is one datagram with the whole frame.
+  void seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame, ByteView messages,
+                      MutableByteView output);
   /// `payloads` starts with one payload for each datagram, or is one that they all share.
   void seal_control_burst(const SentBurst& burst, Traffic sent_before, ByteView payloads, MutableByteView output);
   /// Decrypts in place. Returns nothing if `datagram` is malformed, forged or replayed.

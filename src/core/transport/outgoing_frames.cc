@@ -93,7 +93,7 @@ void OutgoingFrames::record_sent(const SentBurst& burst) {
     repair_policy_.record_retransmission(burst.datagram_count * frame.get_layout().get_fragment_size());
     return;
   }
-  unsent_size_ -= traffic.wire_bytes;
+  unsent_size_ -= traffic.wire_bytes - WireBytes{burst.message_size};
   const std::size_t end_index = burst.first_fragment_index + burst.datagram_count;
   const auto first_parity_index =
       std::clamp<std::size_t>(frame.get_layout().get_data_count(), burst.first_fragment_index, end_index);

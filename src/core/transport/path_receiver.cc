@@ -50,7 +50,10 @@ bool PathReceiver::handle_datagram(const DatagramArrival& arrival, Timestamp now
     case DatagramType::spaced_fragment: {
       feedback_time_ = std::min(feedback_time_, arrival.arrival_time + get_max_feedback_delay(header.get_type()));
       const auto fragment_header = load_header<FragmentHeader>(arrival.bytes.subspan(sizeof(GatewayHeader)));
-      std::optional<PooledBuffer> body = reassembler_.add_fragment(fragment_header, *payload, *sequence);
+      const ByteView fragment = payload->first(std::min<std::size_t>(payload->size(), fragment_header.body_size));
+      if (fragment.size() < payload->size())
+        observer_.handle_messages(payload->subspan(fragment.size()), arrival.arrival_time, now);
+      std::optional<PooledBuffer> body = reassembler_.add_fragment(fragment_header, fragment, *sequence);
       const bool reports_pause = header.get_type() == DatagramType::lazy_fragment ||
                                  reassembler_.find_partial_frame(fragment_header.frame_number).has_value();
       pause_feedback_time_ = reports_pause ? arrival.arrival_time + kMaxFeedbackDelay : kNever;

@@ -258,6 +258,7 @@ void PathSender::commit_burst(std::size_t accepted_count, bool has_send_error, T
     tail_timer_.record_burst(burst);
     if (burst.has_fragments()) last_fragment_time_ = return_time;
     if (status_.is_measured && burst.has_fragments()) queue_.shorten_train(burst.get_traffic().wire_bytes);
+    if (burst.message_size > 0) overhead_rate_.add_bytes({burst.message_size}, return_time);
     if (burst.kind == BurstKind::messages || (burst.kind == BurstKind::bulk_messages && is_bulk_message_due)) {
       overhead_rate_.add_bytes(burst.get_traffic().wire_bytes, return_time);
     }

@@ -57,6 +57,7 @@ std::optional<SentBurst> SendQueue::plan_bulk_burst() const {
 }
 
 ByteView SendQueue::get_payloads(const SentBurst& burst) const {
+  if (burst.has_fragments()) return messages_.get_payloads().first(burst.message_size);
   if (burst.kind == BurstKind::messages) return messages_.get_payloads();
   if (burst.kind == BurstKind::bulk_messages) return bulk_messages_.get_payloads();
   return ByteView(kPadding).first(burst.datagram_size - kControlOverhead);
@@ -82,6 +83,8 @@ void SendQueue::record_sent(const SentBurst& burst) {
     case BurstKind::fragments:
     case BurstKind::repairs:
       frames_.record_sent(burst);
+      if (burst.message_size > 0) messages_.pop_payloads(1);
+      counters_.messages.value.wire_bytes += WireBytes{burst.message_size};
       return;
     case BurstKind::messages:
       messages_.pop_payloads(burst.datagram_count);

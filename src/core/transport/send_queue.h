@@ -41,7 +41,7 @@ class SendQueue {
   /// Returns an MTU probe, or else due bulk messages, repairs, fragments, a capacity probe or other bulk messages, in
   /// that order.
   [[nodiscard]] std::optional<SentBurst> plan_bulk_burst() const;
-  /// Returns the payloads of a planned burst without fragments, or one payload that all its datagrams share.
+  /// Returns the payloads of a planned burst, or one payload that all its datagrams share. It omits fragments.
   [[nodiscard]] ByteView get_payloads(const SentBurst& burst) const;
   /// Removes the content of a burst that has left, and counts it.
   void record_sent(const SentBurst& burst);

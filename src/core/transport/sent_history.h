@@ -37,6 +37,7 @@ struct SentBurst {
   DatagramType type = DatagramType::probe;
   bool is_segmented = false;      // The kernel took several datagrams as one.
   std::uint8_t framing_size = 0;  // Of its route.
+  std::uint8_t message_size = 0;  // Of the messages that follow a whole frame in its datagram.
 
   void set_route(const Route& route) {
     ip_version = route.address.ip_version;

@@ -125,13 +125,19 @@ bool GatewaySession::handle_desktop_message(SessionEndpoint& endpoint, PooledBuf
   VideoFlow* const flow = get_flow();
   ClientConnection* const connection = endpoints_.get_connection();
   bool is_valid = true;
+  const auto handle_cursor = [&](const CursorUpdate& update) {
+    is_valid = is_valid && update.payload.size() <= kMaxMessagePayloadSize;
+    if (is_valid && flow != nullptr) flow->handle_cursor(update, now);
+  };
   // Without a flow, the desktop has not yet learned that its client left.
   std::visit(Overloaded{[&](const FrameHeader& header) {
                           if (connection != nullptr) connection->get_path().prefetch_next_frame();
                           control_.handle_heartbeat(header.heartbeat, now);
                           if (!control_.saves_updates()) coalesce_timers(now);
+                          // The cursor's payload points into `record`.
+                          if (header.cursor) handle_cursor(*header.cursor);
                           if (flow != nullptr) {
-                            is_valid = flow->handle_frame(std::move(record), body, now);
+                            is_valid = is_valid && flow->handle_frame(std::move(record), body, now);
                           } else if (const auto descriptor = Decoder(body).decode_value<FrameDescriptor>()) {
                             control_.refuse_frame(descriptor->index);
                           }
@@ -141,8 +147,7 @@ bool GatewaySession::handle_desktop_message(SessionEndpoint& endpoint, PooledBuf
                           is_valid = flow == nullptr || flow->handle_offer(offer, now);
                         },
                         [&](const CursorUpdate& update) {
-                          is_valid = update.payload.size() <= kMaxMessagePayloadSize;
-                          if (is_valid && flow != nullptr) flow->handle_cursor(update, now);
+                          handle_cursor(update);
                           if (!control_.saves_updates()) coalesce_timers(now);
                         },
                         [&](const LossNotice& notice) {

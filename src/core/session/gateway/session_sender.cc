@@ -26,6 +26,7 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
   SessionSchedule schedule;
   const auto wake_at = [&](Timestamp time) { schedule.wake_time = std::min(schedule.wake_time, time); };
   backlog_ = {};
+  may_combine_ = false;
   if (connection == nullptr) return schedule;
 
   const PathSender& path = connection->get_path();
@@ -61,6 +62,7 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
     backlog_ = demand.bulk_size + flow->get_queued_size();
     flow->describe_flow(schedule.flow, demand.bulk_size, now);
     if (demand.is_background) schedule.flow.flow_class = FlowClass::background;
+    may_combine_ = backlog_ == demand.bulk_size && schedule.flow.flow_class != FlowClass::overloaded;
   }
   return schedule;
 }
@@ -77,10 +79,11 @@ WireBytes SessionSender::get_turn_size(const VideoFlow* flow) const {
 OutgoingBurst SessionSender::write_burst(const VideoFlow* flow, bool is_urgent, MutableByteView output, Timestamp now) {
   ClientConnection* const connection = endpoints_.get_connection();
   if (connection == nullptr || !connection->get_replication_window().is_open(now)) return {};
-  const Burst burst = connection->get_path().write_burst(is_urgent ? TrafficClass::urgent : TrafficClass::bulk,
+  const TrafficClass urgent_class = may_combine_ ? TrafficClass::combined : TrafficClass::urgent;
+  const Burst burst = connection->get_path().write_burst(is_urgent ? urgent_class : TrafficClass::bulk,
                                                          get_turn_size(flow), output, now);
   if (!burst.bytes.empty()) connection->write_intent(burst);
-  if (is_urgent) urgent_limit_.charge_bytes(burst.traffic.wire_bytes, now);
+  if (is_urgent && !burst.has_fragments) urgent_limit_.charge_bytes(burst.traffic.wire_bytes, now);
   if (token_limit_.get_rate() < kUnlimitedRate && token_limit_.get_ready_time() < now + kMaxTokenLimitDebt)
     token_limit_.charge_bytes(burst.traffic.wire_bytes, now);
   return {.burst = burst, .stream_id = endpoints_.get_client()->stream.get_id()};

@@ -28,6 +28,7 @@ class SessionSender {
   ShardContext& context_;
   const SessionEndpoints& endpoints_;
   WireBytes backlog_;
+  bool may_combine_ = false;  // The flow's only frame is within its share, so it may leave with urgent messages.
   TokenBucket urgent_limit_;
   TokenBucket token_limit_;  // At the lower `max_rate` of the two ends.
 };

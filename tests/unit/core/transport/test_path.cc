@@ -91,6 +91,15 @@ Timestamp TestPath::run_due_work() {
                    deliveries_.empty() ? kNever : deliveries_.begin()->first});
 }
 
+FrameIndex TestPath::send_frame_with_message(std::size_t size, ByteView message) {
+  const FrameIndex index = send_frame(size);
+  sender.start_frame(std::move(queued_frames_.front()), kMaxCapacity, now);
+  queued_frames_.pop_front();
+  sender.queue_message(message);
+  send_burst(TrafficClass::combined);
+  return index;
+}
+
 void TestPath::send_burst(TrafficClass traffic_class) {
   const Burst burst = sender.write_burst(traffic_class, kTurnSize, output_, now);
   std::size_t count = burst.traffic.datagram_count;

@@ -62,6 +62,8 @@ class TestPath final : PathSender::Observer, PathReceiver::Observer {
   /// Queues a frame with a body of `size` random bytes, at least 8, and returns its index.
   FrameIndex send_frame(std::size_t size);
   void send_client_message(ByteView message);
+  /// Starts such a frame and queues `message`, as a gateway does with the input of one tick, and sends one burst.
+  FrameIndex send_frame_with_message(std::size_t size, ByteView message);
   /// Sends 60 frames per second.
   void stream_frames(std::size_t size, Duration duration);
   void advance_time(Duration duration);

@@ -51,7 +51,12 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     set_ingest_time(now);
     monitors_.record_frame(frame.monitor_id, !frame.payload.empty(), now);
     if (frame.is_keyframe) announce_grant_answer(frame.capture_time);
+    const bool has_attached_cursor = attach_waiting_cursor(now);
     const FrameIndex index = frames_.submit_frame(frame, now);
+    if (has_attached_cursor && !primary_->detach_cursor()) {
+      cursor_send_time_ = kNever;
+      cursor_limit_.charge_bytes({1}, now);
+    }
     if (cursor_send_time_ != kNever && !frame.payload.empty() && !frames_.has_waiting_frames()) send_newest_cursor(now);
     losses_.report_losses(now);
     return index;
@@ -480,6 +485,20 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   }
   void update_connections(Timestamp now) override { epochs_.update_connections(now); }
 
+  [[nodiscard]] CursorUpdate seal_newest_cursor() {
+    const std::uint64_t index = cursor_count_ - 1;
+    return {index, get_cipher().seal_payload({PayloadKind::cursor, index}, cursor_)};
+  }
+
+  bool attach_waiting_cursor(Timestamp now) {
+    // With a larger one, the frame's header would exceed kSealedPrefixSize.
+    constexpr std::size_t kMaxAttachedCursorSize = 40;
+    const bool is_attached = cursor_send_time_ != kNever && can_seal() && cursor_.size() <= kMaxAttachedCursorSize &&
+                             cursor_limit_.get_ready_time() <= now;
+    if (is_attached) primary_->attach_cursor(seal_newest_cursor());
+    return is_attached;
+  }
+
   void send_newest_cursor(Timestamp now) {
     cursor_send_time_ = kNever;
     if (!can_seal() || cursor_count_ == 0) return;
@@ -489,8 +508,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     }
     cursor_limit_.charge_bytes({1}, now);
     set_ingest_time(now);
-    const std::uint64_t index = cursor_count_ - 1;
-    primary_->send_message(CursorUpdate{index, get_cipher().seal_payload({PayloadKind::cursor, index}, cursor_)});
+    primary_->send_message(seal_newest_cursor());
     primary_->expect_update(now);
     frames_.end_batch(now);
   }

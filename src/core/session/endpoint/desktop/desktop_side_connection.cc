@@ -265,7 +265,13 @@ void DesktopSideConnection::send_frame(FrameDescriptor descriptor, ByteView payl
   if (frame_echo_delay_ == kSteadyCheckpointInterval && update_due_time_ <= now + kUpdateSlack)
     update_due_time_ = std::min(update_due_time_, now + get_clock().get_min_round_trip());
   descriptor.capture_time = convert_capture_time(descriptor.capture_time, now);
-  send_record(FramePrefix{FrameHeader{create_heartbeat(frame_echo_delay_, now)}, descriptor}, payload);
+  const FrameHeader header{create_heartbeat(frame_echo_delay_, now), std::exchange(attached_cursor_, std::nullopt)};
+  send_record(FramePrefix{header, descriptor}, payload);
+}
+
+void DesktopSideConnection::attach_cursor(const CursorUpdate& update) {
+  cursor_payload_.assign(update.payload.begin(), update.payload.end());
+  attached_cursor_ = {update.index, cursor_payload_};
 }
 
 void DesktopSideConnection::detach_client(std::uint64_t instance_id) {

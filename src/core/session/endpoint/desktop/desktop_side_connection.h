@@ -123,6 +123,10 @@ class DesktopSideConnection final : public GatewayConnection, private IngestChan
   [[nodiscard]] Timestamp convert_capture_time(Timestamp time, Timestamp now) const;
   /// `descriptor.capture_time` is on the desktop's clock. The frame also carries a heartbeat.
   void send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now);
+  /// Lets the next send_frame carry a copy of `update`.
+  void attach_cursor(const CursorUpdate& update);
+  /// Returns false if a frame has carried the attached update.
+  bool detach_cursor() { return std::exchange(attached_cursor_, std::nullopt).has_value(); }
   /// Sends `request` to a primary that has been given the frames before `sent_end_index`.
   void suspend_flow(const SuspendFlow& request, FrameIndex sent_end_index);
   /// Returns that index of the last suspension, or 0.
@@ -170,6 +174,8 @@ class DesktopSideConnection final : public GatewayConnection, private IngestChan
   [[nodiscard]] bool is_steady(Timestamp now) const;
 
   std::unique_ptr<IngestChannel> ingest_;
+  std::optional<CursorUpdate> attached_cursor_;
+  ByteVector cursor_payload_;
   Duration next_echo_delay_ = kCheckpointInterval;   // Within which the gateway answers the next message.
   Duration frame_echo_delay_ = kCheckpointInterval;  // The same for each message, until the frames pause.
   Timestamp last_frame_time_ = Timestamp::min();

@@ -87,6 +87,23 @@ TEST_F(DesktopSessionTest, CoalescesCursorFloodAndSendsNewestUpdate) {
   EXPECT_EQ(get_ranked_gateway(0).cursor_indexes.back(), 9'999);
 }
 
+TEST_F(DesktopSessionTest, WaitingCursorTravelsInNextFrameUnlessItIsLarge) {
+  FakeGateway& gateway = get_ranked_gateway(0);
+  gateway.batch_delays.cursor = {18};
+  start_session();
+  submit_frames(1);
+
+  session_->send_cursor(ByteVector(8), fleet_.get_time());
+  submit_frames(3);
+  session_->send_cursor(ByteVector(500), fleet_.get_time());
+  submit_frames(3);
+  session_->send_cursor(ByteVector(8), fleet_.get_time());
+  run_for(30ms);
+
+  EXPECT_THAT(gateway.attached_cursor_indexes, testing::ElementsAre(0));
+  EXPECT_THAT(gateway.cursor_indexes, testing::ElementsAre(1, 2));
+}
+
 TEST_F(DesktopSessionTest, KeepsOnePrimaryAndOneStandby) {
   start_session(200ms);
   EXPECT_EQ(get_ranked_gateway(1).dial_count, 0);

@@ -149,6 +149,7 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
       },
       [&](const FrameHeader& header) {
         gateway.heartbeat_time = header.heartbeat.desktop_time;
+        if (header.cursor) gateway.attached_cursor_indexes.push_back(header.cursor->index);
         gateway.frames.push_back(decoder.decode_value<FrameDescriptor>().value());
         send_update(gateway);
       },
@@ -219,7 +220,8 @@ void FakeFleet::send_update(FakeGateway& gateway) const {
                        .gateway_time = now_ + kClockOffset,
                        .availability = gateway.availability,
                        .answered_epoch = gateway.activations.empty() ? 0 : gateway.activations.back().epoch,
-                       .client = gateway.client};
+                       .client = gateway.client,
+                       .flow_control = {.batch_delays = gateway.batch_delays}};
   if (update.client) update.client->instance_age += now_.time_since_epoch();
   gateway.outbox.emplace_back(update);
 }

@@ -17,6 +17,7 @@ struct FakeGateway {
   std::optional<ConnectionError> connection_error;
   Availability availability = Availability::available;
   std::optional<AttachedClient> client;  // `instance_age` is the age at time 0.
+  BatchDelays batch_delays;
   std::deque<GatewayToDesktop> outbox;
   Encoder encoder;  // Owns the payload of a EndToEndMessage in `outbox`.
 
@@ -25,6 +26,7 @@ struct FakeGateway {
   std::vector<FrameDescriptor> frames;
   std::vector<LossNotice> notices;
   std::vector<std::uint64_t> cursor_indexes;
+  std::vector<std::uint64_t> attached_cursor_indexes;  // Of the updates in a FrameHeader.
   std::vector<GatewayRecord> stored_records;
   std::vector<DetachClient> detachments;
   std::optional<FrameIndex> end_index;
