@@ -14,3 +14,5 @@ vuora_add_library(runner vuora_lab_process vuora_lab_check vuora_lab_workload vu
 file(GLOB command_sources CONFIGURE_DEPENDS cli/*.cc)
 vuora_add_program(vuora-lab "Scenarios, the simulator and the checker of Vuora" ${command_sources})
 target_link_libraries(vuora-lab PRIVATE vuora_lab_report vuora_lab_runner vuora_lab_simulator)
+# The lab measures its own gateway, which must be optimized as the packaged one is.
+set_target_properties(vuora-lab PROPERTIES VUORA_USES_LTO ON)
