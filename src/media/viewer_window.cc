@@ -90,7 +90,9 @@ void ViewerWindow::draw_changes() {
   if (SDL_RectEmpty(&changed_area_) == SDL_TRUE) return;
   SDL_RendererInfo renderer{};
   SDL_GetRendererInfo(renderer_, &renderer);
-  if ((renderer.flags & SDL_RENDERER_SOFTWARE) == 0 || is_scaled() || cursor_texture_ != nullptr) {
+  const bool has_unchanged_rows = changed_area_.h < texture_size_.y;
+  if ((renderer.flags & SDL_RENDERER_SOFTWARE) == 0 || !has_unchanged_rows || is_scaled() ||
+      cursor_texture_ != nullptr) {
     draw_picture();
     return;
   }
