@@ -1,5 +1,6 @@
 """A ledger query is whole, or it fails and names what it lacks."""
 
+import json
 import shutil
 import signal
 import time
@@ -243,3 +244,32 @@ def test_session_status_warns_until_the_previous_archive_is_discarded(fleet):
     assert result.returncode == 3 and "not a database" in result.stderr
     wait_until(lambda: "discarded" in run_vuora("archive", "discard", "--config", gateway.config_file).stdout)
     assert "history_warning" not in gateway.call_api("GET", "/v1/sessions/1")
+
+
+def assert_query_is_whole_or_fails(gateway):
+    result = run_vuora("ledger", "--config", gateway.config_file, "--format", "json", check=False)
+    assert result.returncode == 3 or [row["session_id"] for row in json.loads(result.stdout)] == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wiped disks named the previous archive")
+def test_query_notices_a_change_of_archive_while_every_disk_is_wiped(fleet, open_session):
+    (gateway,) = fleet.start_gateways(1)
+    stream_session([gateway], open_session)
+    gateway.stop_process()
+    gateway.wipe_data()
+    gateway.settings["archive"] = "other.sqlite"
+    fleet.start_together([gateway])
+    assert_query_is_whole_or_fails(gateway)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wiped disk knew of the records")
+def test_query_notices_a_directory_that_is_wiped_before_its_upload(postgres, fleet, open_session):
+    (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
+    gateway.run_command("ledger")
+    postgres.apply_action("stop")
+    stream_session([gateway], open_session)
+    gateway.stop_process()
+    gateway.wipe_data()
+    postgres.apply_action("start")
+    gateway.start_process()
+    assert_query_is_whole_or_fails(gateway)

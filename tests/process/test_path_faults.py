@@ -63,6 +63,21 @@ def test_probes_over_the_mtu_of_the_device_are_no_full_send_buffer(network):
     assert row["discarded_send_buffer_full_datagrams"] == 0
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the ledger counts a tunnel's datagrams as if they were UDP"
+)
+def test_ledger_has_the_wire_bytes_of_a_tunnel(network):
+    network.start_gateways(1)
+    network.add_firewall_rule("udp dport 443 drop")
+    network.add_firewall_rule("tcp sport 443 counter", hook="input")
+    start_session(network)
+    (gateway,) = network.fleet.gateways
+    gateway.stop_process()
+    ip_size = int(run_program("nft", "list ruleset").stdout.partition("bytes")[2].split()[0])
+    rows = query_ledger("--data-directory", gateway.data_directory)
+    assert sum(row["sent_bytes"] for row in rows) >= ip_size + 38 * count_firewall_packets()
+
+
 @pytest.mark.parametrize("is_udp_blocked", [False, True], ids=["udp", "tunnel"])
 def test_session_starts_and_closes_behind_mtu_black_hole(network, is_udp_blocked):
     # With this domain, the fleet list exceeds the MTU.

@@ -184,6 +184,27 @@ TEST_F(StateFileTest, RestartWithNewTokenAndAddressAdoptsTheRecordsOnceItKnowsTh
   EXPECT_TRUE(wait_until([&] { return !exists(old_path); }));
 }
 
+TEST_F(StateFileTest, KnownBugRestartMissesItIfTheTokenAndEveryNameOfTheFleetHaveChanged) {
+  EndpointConfig config{.token = {.claims = {.session_id = kOwnSessionId}}, .seed_addresses = {"a:1"}};
+  config.record_region = open_state_file(prepare_default_state_file(directory_.get_path(), config), kOwnSessionId);
+  record_fleet_checksums(config);
+  RecordStore store(config.record_region);
+  ASSERT_THAT(store.load_records(kOwnSessionId), testing::IsEmpty());
+  store.save_record(create_record(1));
+
+  const auto count_adopted_records = [&](const std::string& fleet_name) {
+    EndpointConfig restart{.token = {.claims = {.session_id = kOwnSessionId, .issue_time = WallTime{1h}}},
+                           .seed_addresses = {"c:1"}};
+    const std::filesystem::path path = prepare_default_state_file(directory_.get_path(), restart);
+    restart.record_region = open_state_file(path, kOwnSessionId);
+    record_fleet_checksums(restart);
+    adopt_other_state_files(path, restart, [](const auto&...) {});
+    return restart.handle_fleet_names({fleet_name}).size();
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_adopted_records("c:1"), 1), "count_adopted_records");
+  EXPECT_EQ(count_adopted_records("a:1"), 1);
+}
+
 TEST_F(StateFileTest, NameIdentifiesEndpointAndFleetButNotToken) {
   const auto format_name = [](const TokenClaims& claims, const std::vector<std::string>& addresses) {
     return format_state_file_name({.token = {.claims = claims}, .seed_addresses = addresses});

@@ -511,6 +511,16 @@ TEST_F(FrameOutcomesTest, ClientGetsTheCloseOfDesktopThatItNeverMet) {
   EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
 }
 
+// The desktop cannot tell that its session already has a client.
+TEST_F(FrameOutcomesTest, KnownBugClientMissesTheCloseOfDesktopWithoutStateFileThatItNeverMet) {
+  start_session();
+  get_desktop().kill_process();
+  fleet_.start_desktop().session->close_session(fleet_.get_time());
+  fleet_.run_for(10s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_client().session->is_closed()), "is_closed");
+}
+
 TEST_F(FrameOutcomesTest, OfflineClientGetsTheCloseOfDesktopThatItNeverMet) {
   frame_sizes_ = {1'000, 0};
   start_session();
