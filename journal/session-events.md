@@ -18,7 +18,8 @@ A cursor has a random token beside its number. A restored database gives its num
 
 No gateway knows that a session has ended, only that its own connection has. A close with a final reason is an end at once. Any other waits 30 s for a higher epoch, by the database's clock and from
 the time of its upload, so that an outage of the archive does not expire the wait. A mirror's copy never ends an epoch, because a mirror that is merely cut off logs the same copy.
-The gateway's next start or its retirement does.
+The gateway's next start or its retirement does. An endpoint's copy of an open record once counted as an end too. But an endpoint hands one over at any overdue echo, so a pause of the fleet
+for 4.4 s ended 40 of 57 streaming sessions. Withdrawing such an end at the gateway's next entry would need a timeout of over 80 s, and would still fail while that gateway is cut off from the archive.
 
 Two first guesses were wrong, and lost or invented ends on a real cluster. `session_closed` is not final, because a client that closes can be replaced. And a higher epoch need not be a successor:
 a reused session id counts from 1 again, so no other start may lie between the two, and a final end is never withdrawn.

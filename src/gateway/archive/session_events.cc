@@ -20,10 +20,11 @@ std::chrono::milliseconds read_database_time(SqlConnection& connection) {
   return time;
 }
 
-/// A mirror also logs `interrupted` copies while it is only cut off from their gateway.
+/// An open copy from elsewhere proves no end: a mirror logs one while it is only cut off from the gateway, and an
+/// endpoint hands one over whenever an echo is overdue.
 bool has_ended_epoch(const GatewayCopy& copy, GatewayId uploader_id) {
   if (copy.origin == RecordOrigin::interrupted && uploader_id == copy.record.identity.gateway_id) return true;
-  return copy.record.is_closed || copy.origin == RecordOrigin::final || copy.origin == RecordOrigin::handover;
+  return copy.record.is_closed || copy.origin == RecordOrigin::final;
 }
 
 /// Gives a number to a batch of the events that are ready, or -1 to an end that another epoch has followed.

@@ -588,6 +588,14 @@ TEST_P(SessionEventTest, MirrorsCopyEndsNoEpochUntilItsGatewayRestartsOrIsRetire
   EXPECT_EQ(read_events(true), "end 1 ;");
 }
 
+TEST_P(SessionEventTest, HandoverOfAnOpenRecordEndsNoEpoch) {
+  upload_entry(1, make_epoch(1, RecordOrigin::live));
+  for (const GatewayId uploader_id : {2, 1}) upload_entry(uploader_id, make_epoch(1, RecordOrigin::handover));
+  EXPECT_EQ(read_events(true), "start 1 session_start;");
+  upload_entry(2, make_epoch(1, RecordOrigin::handover, CloseReason::session_closed));
+  EXPECT_EQ(read_events(true), "end 1 session_closed;");
+}
+
 TEST_P(SessionEventTest, RestoredArchiveRefusesACursorOfAnEventThatItLost) {
   upload_entry(1, make_epoch(1, RecordOrigin::live));
   EXPECT_EQ(read_events(), "start 1 session_start;");
