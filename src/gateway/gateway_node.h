@@ -34,6 +34,7 @@ class GatewayNode final : public ManagedGateway {
   [[nodiscard]] bool has_drain_destination() { return drain_destinations_.probe_peers(); }
 
   [[nodiscard]] GatewaySnapshot take_snapshot() override;
+  [[nodiscard]] std::vector<FleetMember> list_policy_members() override { return policy_service_->list_members(); }
   void start_drain() override;
   [[nodiscard]] bool is_draining() const override { return is_draining_; }
 

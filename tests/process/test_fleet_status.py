@@ -1,5 +1,6 @@
 """Lists and status while sessions move, and while a gateway has lost etcd or its disk."""
 
+import signal
 import time
 
 from lab import run_etcdctl, run_vuora, wait_until
@@ -19,6 +20,21 @@ def test_gateway_without_a_registration_is_listed_until_it_stops(etcd, fleet, op
     session.close()
     primary.stop_process()
     assert [row["gateway_id"] for row in other.run_command("status")["gateways"]] == [other.gateway_id]
+
+
+def test_list_names_a_silent_gateway_that_has_left_etcd_until_it_has_stopped(etcd, fleet):
+    silent, *others = fleet.start_gateways(3, etcd_endpoints=etcd.urls)
+    wait_until(lambda: all(gateway.get_status()["policy_members"] == "0 1 2" for gateway in (silent, *others)))
+    silent.suspend_process()
+    wait_until(lambda: others[0].get_member_ids() == [1, 2])
+    newcomer = fleet.add_gateway(etcd_endpoints=etcd.urls)
+    newcomer.start_process()
+    wait_until(newcomer.is_serving)
+
+    assert 0 in newcomer.call_api("GET", "/v1/sessions")["unreachable_gateways"]
+    assert newcomer.run_command("status")["gateways"][0]["state"] == "unreachable"
+    silent.stop_process(signal.SIGKILL)
+    wait_until(lambda: newcomer.call_api("GET", "/v1/sessions")["unreachable_gateways"] == [])
 
 
 def test_list_fails_without_etcd_and_with_a_damaged_member_cache(etcd, fleet):

@@ -16,6 +16,12 @@ constexpr Duration kActivationTimeout = 500ms;
 
 HttpResponse create_text_response(int status_code, const char* text) { return {status_code, text, "text/plain"}; }
 
+bool may_be_running(const std::exception& error) {
+  return dynamic_cast<const PeerTimeoutError*>(&error) != nullptr ||
+         dynamic_cast<const PeerUnreachableError*>(&error) != nullptr ||
+         dynamic_cast<const PeerReplyError*>(&error) != nullptr;
+}
+
 }  // namespace
 
 HttpRoutes StatusService::create_monitoring_routes(bool are_metrics_public) const {
@@ -117,6 +123,15 @@ Json StatusService::list_fleet_sessions(const GatewayRequest& request) const {
   return merge_session_lists(lists);
 }
 
+std::vector<FleetMember> StatusService::list_possible_gateways() const {
+  const auto get_id = [](const FleetMember& member) { return member.addresses.gateway_id; };
+  std::vector<FleetMember> policy_members = gateway_.list_policy_members();
+  std::ranges::sort(policy_members, {}, get_id);
+  std::vector<FleetMember> members;
+  std::ranges::set_union(fleet_.get_serving_members(), policy_members, std::back_inserter(members), {}, get_id, get_id);
+  return members;
+}
+
 PeerReply StatusService::call_member(const FleetMember& member, const GatewayRequest& request) const {
   if (member.addresses.gateway_id == fleet_.get_local_id()) return handle_request(request);
   return call_peer(member, policy_, request);
@@ -126,7 +141,7 @@ Json StatusService::call_selected_gateway(GatewayOperation operation, const Http
   std::ignore = RequestFields(request, {});
   if (request.path_parameter.empty()) return Json::parse(handle_request({operation}).json);
   const std::uint64_t gateway_id = parse_parameter("the gateway id", request.path_parameter);
-  for (const FleetMember& member : fleet_.get_serving_members()) {
+  for (const FleetMember& member : list_possible_gateways()) {
     if (member.addresses.gateway_id != gateway_id) continue;
     try {
       return Json::parse(call_member(member, {operation}).json);
@@ -138,8 +153,7 @@ Json StatusService::call_selected_gateway(GatewayOperation operation, const Http
 }
 
 StatusService::FleetReplies StatusService::call_all_members(const GatewayRequest& request) const {
-  const std::vector<FleetMember> members = fleet_.get_serving_members();
-  const std::vector<FleetMember> unregistered_peers = fleet_.get_unregistered_peers();
+  const std::vector<FleetMember> members = list_possible_gateways();
   FleetReplies replies{.documents = std::vector<Json>(members.size())};
   std::mutex entry_mutex;
   call_members(members, [&](const FleetMember& member) {
@@ -153,9 +167,7 @@ StatusService::FleetReplies StatusService::call_all_members(const GatewayRequest
       }
       replies.standby_session_ids.insert(reply.standby_session_ids.begin(), reply.standby_session_ids.end());
     } catch (const std::exception& error) {
-      const bool has_stopped = dynamic_cast<const PeerTimeoutError*>(&error) == nullptr &&
-                               std::ranges::count(unregistered_peers, member) > 0;
-      if (has_stopped) {
+      if (!may_be_running(error) && !fleet_.has_member(member.addresses.gateway_id)) {
         document = Json(Json::value_t::discarded);
         return;
       }

@@ -13,6 +13,8 @@ class ManagedGateway {
   virtual ~ManagedGateway() = default;
 
   [[nodiscard]] virtual GatewaySnapshot take_snapshot() = 0;
+  /// Returns the members of the policy log, of whose addresses only `peer_address` is set.
+  [[nodiscard]] virtual std::vector<FleetMember> list_policy_members() = 0;
   virtual void start_drain() = 0;
   [[nodiscard]] virtual bool is_draining() const = 0;
 };
@@ -40,6 +42,8 @@ class StatusService {
   };
 
   [[nodiscard]] Json list_fleet_sessions(const GatewayRequest& request) const;
+  /// Includes those that have left the fleet list without retiring, which may be cut off and still serve sessions.
+  [[nodiscard]] std::vector<FleetMember> list_possible_gateways() const;
   [[nodiscard]] PeerReply call_member(const FleetMember& member, const GatewayRequest& request) const;
   [[nodiscard]] Json call_selected_gateway(GatewayOperation operation, const HttpRequest& request) const;
   [[nodiscard]] FleetReplies call_all_members(const GatewayRequest& request) const;

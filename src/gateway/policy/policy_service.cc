@@ -335,11 +335,8 @@ std::set<GatewayId> PolicyService::force_term(std::optional<GatewayId> retired_i
 }
 
 void PolicyService::retire_gateway(GatewayId gateway_id, bool is_forced) {
-  std::unique_lock lock(mutex_);
   std::vector<FleetMember> peers = fleet_.get_serving_members();
-  for (const PolicyMember& member : node_.get_replica().get_settings().members)
-    peers.push_back({{member.gateway_id}, member.peer_address});
-  lock.unlock();
+  std::ranges::move(list_members(), std::back_inserter(peers));
   std::erase_if(peers, [&](const FleetMember& peer) { return peer.addresses.gateway_id != gateway_id; });
   const auto request_status = [this](const FleetMember& peer) { vuora::call_peer(peer, policy_, GatewayRequest{}); };
   if (gateway_id == fleet_.get_local_id() || call_members(peers, request_status) > 0)
@@ -403,6 +400,14 @@ PolicyHealth PolicyService::get_health() {
           .awaited_ids = node_.list_awaited_ids(),
           .revision = replica.get_position().revision,
           .lease_age = get_monotonic_time() - std::max(replica.get_lease_time(), start_time_)};
+}
+
+std::vector<FleetMember> PolicyService::list_members() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<FleetMember> members;
+  for (const PolicyMember& member : node_.get_replica().get_settings().members)
+    members.push_back({{member.gateway_id}, member.peer_address});
+  return members;
 }
 
 std::set<GatewayId> PolicyService::get_member_ids() {

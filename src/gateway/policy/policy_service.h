@@ -59,6 +59,8 @@ class PolicyService final : private PolicyIo {
   [[nodiscard]] PeerReply handle_call(const PolicyCall& call);
   [[nodiscard]] PolicyHealth get_health();
   [[nodiscard]] std::set<GatewayId> get_member_ids();
+  /// Of each member's addresses, only `peer_address` is set.
+  [[nodiscard]] std::vector<FleetMember> list_members();
 
  private:
   /// The last result of an operation that blocks its thread.
