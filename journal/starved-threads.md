@@ -29,3 +29,17 @@ A thread that waits for its core outside the workers is [detected separately](bu
 I tried to provoke the defect in a release build with `SCHED_IDLE`, which leaves the thread 0.3% of its core. The old code
 still showed at least 103 of the last 120 frames in three runs: its iterations take microseconds, so the thread waits
 for its core outside them, where the takeover works. Only the sanitizer builds of the process test see the defect.
+
+## The back-off kept healthy threads suspended
+
+The back-off of the probes doubled after a success too. A stop of the whole process does raise false alarms, because the threads preempt
+each other as they resume. So after each 40 ms stall of `stall.toml`, several threads returned one at a time, up to 4 s apart, and the
+gateway ran out of threads. It shed 16.5% of its frames on a quiet 32-core VM, where 779f3ced shed 0.15%. A success now permits the next probe at once.
+
+| 600 sessions at 94% of 6 Gbps on six busy cores, one run each | Suspensions | Shed, % | Seconds with a CPU limit, of 14 |
+| --- | --- | --- | --- |
+| Every probe doubles the interval | 13 | 50 | 11 |
+| **Only a failed one does** | 9 | 0.5 | 0.4 |
+
+**Wrong guesses:** that the CPU limiter took the stall for a shortage, that its 2 ms tick lost link time, and that the uplink's estimate fell.
+The simulator has no threads, and passed.

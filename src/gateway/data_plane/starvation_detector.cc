@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <ctime>
 #include <fstream>
 #include <utility>
@@ -19,6 +20,8 @@ constexpr Duration kMinStarvedDuration = 20ms;
 constexpr Duration kProbeCpuTime = 8ms;
 /// A starved thread waits in the run queue for over half of this.
 constexpr Duration kRunQueueWindow = 2 * kMinStarvedDuration;
+constexpr Duration kMinCoreProbeInterval = 250ms;
+constexpr Duration kMaxCoreProbeInterval = 4s;
 
 Duration read_thread_cpu_time() {
   timespec time{};
@@ -65,6 +68,14 @@ bool StarvationDetector::record_scheduler_times(const SchedulerTimes& times, Tim
   const Duration run_time = times.run_time - previous.run_time;
   const Duration wait_time = times.wait_time - previous.wait_time;
   return 2 * wait_time > now - std::exchange(window_start_time_, now) && run_time + wait_time > run_time * kMaxSlowdown;
+}
+
+bool CoreProbeBackoff::start_probe(Timestamp now) {
+  if (now < probe_time_) return false;
+  const bool follows_failure = now < probe_time_ + kMaxCoreProbeInterval;
+  interval_ = follows_failure ? std::min(2 * interval_, kMaxCoreProbeInterval) : kMinCoreProbeInterval;
+  probe_time_ = now + interval_;
+  return true;
 }
 
 }  // namespace vuora

@@ -42,4 +42,17 @@ class StarvationDetector {
   Timestamp window_start_time_;
 };
 
+/// Spaces the calls of probe_core_share by all threads of a gateway. A probe spins, so on a host where every core is
+/// busy it must be rare. After a false alarm, as when the whole process was stopped, all threads must return at once.
+class CoreProbeBackoff {
+ public:
+  /// Returns whether a probe may start. It counts as a failure, which doubles the interval, until record_success.
+  [[nodiscard]] bool start_probe(Timestamp now);
+  void record_success() { probe_time_ = Timestamp::min(); }
+
+ private:
+  Timestamp probe_time_ = Timestamp::min();
+  Duration interval_{};
+};
+
 }  // namespace vuora

@@ -5,7 +5,6 @@
 #include <boost/container/small_vector.hpp>
 #include <numeric>
 
-#include "gateway/data_plane/starvation_detector.h"
 #include "platform/io/clock.h"
 #include "platform/io/process_settings.h"
 #include "platform/io/wake_moderator.h"
@@ -17,10 +16,7 @@ namespace {
 constexpr Duration kTakeoverDelay = 300us;
 /// The same for a thread that has work left. Without it, busy threads would keep moving workers between their caches.
 constexpr Duration kBusyTakeoverDelay = 2ms;
-/// A probe spins, so on a host where every core is busy it must be rare: each failure doubles the gateway's interval.
-constexpr Duration kMinStarvationProbeInterval = 250ms;
-constexpr Duration kMaxStarvationProbeInterval = 4s;
-constexpr Duration kStopPollInterval = 50ms;
+constexpr Duration kProbePollInterval = 10ms;
 
 /// Blocks until `wake_time`, `thread_event` or input for `workers`, as far as `limits` permit.
 void wait_for_input(std::span<Worker* const> workers, EventCounter& thread_event, Timestamp wake_time,
@@ -79,14 +75,13 @@ void WorkerPool::update_assignments(ThreadState& thread) {
 }
 
 bool WorkerPool::poll_core_probe() {
-  const Timestamp now = get_monotonic_time();
   std::unique_lock lock(usable_thread_mutex_);
-  if (now < probe_time_) return false;
-  if (now >= probe_time_ + kMaxStarvationProbeInterval) probe_interval_ = kMinStarvationProbeInterval;
-  probe_time_ = now + probe_interval_;
-  probe_interval_ = std::min(2 * probe_interval_, kMaxStarvationProbeInterval);
+  if (!probe_backoff_.start_probe(get_monotonic_time())) return false;
   lock.unlock();
-  return probe_core_share();
+  if (!probe_core_share()) return false;
+  lock.lock();
+  probe_backoff_.record_success();
+  return true;
 }
 
 void WorkerPool::suspend_starved_thread(std::size_t thread_index) {
@@ -95,7 +90,7 @@ void WorkerPool::suspend_starved_thread(std::size_t thread_index) {
   std::erase(usable_thread_indexes_, thread_index);
   lock.unlock();
   wake_threads();
-  while (!is_stopping_ && !poll_core_probe()) std::this_thread::sleep_for(kStopPollInterval);
+  while (!is_stopping_ && !poll_core_probe()) std::this_thread::sleep_for(kProbePollInterval);
   lock.lock();
   usable_thread_indexes_.insert(std::ranges::lower_bound(usable_thread_indexes_, thread_index), thread_index);
   lock.unlock();

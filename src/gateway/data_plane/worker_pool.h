@@ -3,6 +3,7 @@
 #include <mutex>
 #include <thread>
 
+#include "gateway/data_plane/starvation_detector.h"
 #include "gateway/data_plane/thread_count_controller.h"
 #include "gateway/data_plane/worker.h"
 #include "gateway/data_plane/worker_assignment.h"
@@ -58,8 +59,7 @@ class WorkerPool {
   std::atomic<std::uint64_t> assignment_version_ = 1;
   std::mutex usable_thread_mutex_;
   std::vector<std::size_t> usable_thread_indexes_;  // Those that are not suspended, in order. It is never empty.
-  Timestamp probe_time_ = Timestamp::min();         // Guarded by `usable_thread_mutex_`, like the next.
-  Duration probe_interval_{};
+  CoreProbeBackoff probe_backoff_;                  // Guarded by `usable_thread_mutex_`.
   std::atomic<bool> is_stopping_ = false;
   std::vector<EventCounter> thread_events_;
   std::vector<std::jthread> threads_;

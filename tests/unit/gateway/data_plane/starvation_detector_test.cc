@@ -5,6 +5,22 @@
 namespace vuora {
 namespace {
 
+TEST(CoreProbeBackoffTest, OnlyFailedProbesDelayTheNext) {
+  CoreProbeBackoff backoff;
+  Timestamp now{1h};
+  for (const Duration interval : {250ms, 500ms, 1'000ms, 2'000ms, 4'000ms, 4'000ms}) {
+    ASSERT_TRUE(backoff.start_probe(now));
+    now += interval;
+    EXPECT_FALSE(backoff.start_probe(now - 1ms));
+  }
+  for (int thread_index = 0; thread_index < 8; ++thread_index) {
+    ASSERT_TRUE(backoff.start_probe(now));
+    backoff.record_success();
+  }
+  EXPECT_TRUE(backoff.start_probe(now));
+  EXPECT_TRUE(backoff.start_probe(now + 250ms));
+}
+
 TEST(StarvationDetectorTest, LongPreemptionIsStarvation) {
   StarvationDetector detector;
   EXPECT_FALSE(detector.record_usage(10ms, {.cpu_time = 1s, .preemption_count = 5}));
