@@ -28,6 +28,12 @@ RESUME_LIMIT_NS = 2 * SECOND
 GRAY_RESUME_LIMIT_NS = 3 * SECOND
 MAX_PICTURE_AGE_NS = 2 * SECOND
 FIRST_PICTURE_LIMIT_NS = 5 * SECOND
+MAX_REROUTE_NS = 5 * SECOND
+# A stall of this length permits no reroute.
+TOLERATED_STALL_NS = 40 * MILLISECOND
+# A reroute follows the start of its stall within this time.
+MAX_REROUTE_DELAY_NS = 600 * MILLISECOND
+REROUTE_CAUSES = ["reroute", "reroute_return"]
 PLANNED_CAUSES = ("drain", "overload", "rebalance", "count")
 # The causes of a move from a gateway that stalls.
 STALL_CAUSES = ["gateway_degraded", "gateway_silent", "client_report"]
@@ -129,22 +135,38 @@ def list_resumptions(run: Run) -> Iterator[pd.DataFrame]:
         yield list_affected_sessions(run, fault).join(keyframes.groupby("session_id").time_ns.min().rename("end_ns"))
 
 
-def has_required_keyframe(run: Run, first: Any) -> bool:
+def list_activations(run: Run) -> pd.DataFrame:
+    """Returns the desktops' `active` states, each with the previous and the next one of its process."""
+    states = run.tables["states"].query(f"role == 'desktop' and state == {STATE_ACTIVE}")
+    neighbors = states.groupby("instance")[["time_ns", "gateway", "cause"]]
+    states = states.join(neighbors.shift().add_prefix("previous_")).join(neighbors.shift(-1).add_prefix("next_"))
+    return states.assign(origin_gateway=neighbors.shift(2).gateway).join(run.sessions.group, on="session_id")
+
+
+def has_required_keyframe(run: Run, activations: pd.DataFrame, first: Any) -> bool:
     """`first` is the first frame that a session decoded with a new primary. Frames may continue until that gateway's
-    keyframe, which only a drain or a balancing move that lost no frame does without."""
+    keyframe. Only a reroute that returns needs none, and a drain or a balancing move that lost no frame."""
     if first.keyframe == 1:
         return True
     frames = run.frames[run.frames.session_id == first.session_id]
     earlier = frames[(frames.time_ns <= first.time_ns) & (frames.frame_index < first.frame_index)]
-    if not (earlier.size_bytes > 0).any():
+    matches = activations.query(f"session_id == {first.session_id} and gateway == {first.gateway}")
+    matches = matches[(matches.gateway != matches.previous_gateway) & (matches.time_ns <= first.time_ns + DEADLINE_NS)]
+    if not (earlier.size_bytes > 0).any() or matches.empty:
         return False
-    states = run.tables["states"].query(
-        f"role == 'desktop' and session_id == {first.session_id} and state == {STATE_ACTIVE}"
-        f" and gateway == {first.gateway} and time_ns <= {first.time_ns}"
-    )
-    if states.cause.tail(1).isin(PLANNED_CAUSES).any() and earlier.outcome.iloc[-1] == "shown":
+    activation = matches.loc[(matches.time_ns - first.time_ns).abs().idxmin()]
+    # `resume_time` requires the keyframe after a fault, even if the session returns.
+    if activation.cause == "reroute_return" or (activation.cause, activation.next_cause) == tuple(REROUTE_CAUSES):
         return True
-    later = frames[frames.time_ns.between(first.time_ns, first.time_ns + RESUME_LIMIT_NS)]
+    # Either gateway may have had the frames up to the activation.
+    handover = frames[frames.frame_index >= earlier.frame_index.iat[-1]]
+    handover = handover[(handover.frame_index <= first.frame_index) | (handover.capture_ns < activation.time_ns)]
+    if activation.cause in PLANNED_CAUSES and (handover.outcome == "shown").all():
+        return True
+    limit_ns = GRAY_RESUME_LIMIT_NS if activation.next_cause == "gateway_degraded" else RESUME_LIMIT_NS
+    later = frames[frames.time_ns.between(first.time_ns, first.time_ns + limit_ns)]
+    if activation.cause == "reroute" and pd.isna(activation.next_cause):
+        return bool(frames.time_ns.max() < activation.time_ns + MAX_REROUTE_NS)
     return bool(((later.outcome == "shown") & (later.keyframe == 1) & (later.gateway == first.gateway)).any())
 
 
@@ -152,20 +174,42 @@ def check_resumption(run: Run) -> Iterator[Finding]:
     for cases in list_resumptions(run):
         yield run.judge_durations("5 resume_time", cases, cases.limit_ns)
     cases = run.decoded[run.decoded.groupby("session_id").gateway.diff() != 0]
-    is_valid = pd.Series([has_required_keyframe(run, case) for case in cases.itertuples()], cases.index, dtype=bool)
-    yield judge_cases("5 resume_keyframe", cases, is_valid)
+    activations = list_activations(run)
+    verdicts = [has_required_keyframe(run, activations, case) for case in cases.itertuples()]
+    yield judge_cases("5 resume_keyframe", cases, pd.Series(verdicts, cases.index, dtype=bool))
     cases = run.frames.query("keyframe_captured == 1")
     yield judge_cases("5 keyframe_size", cases, cases.outcome != "keyframe_too_large")
 
 
+def check_reroutes(run: Run, activations: pd.DataFrame) -> Finding:
+    cases = activations[activations.cause == "reroute"]
+    cases = cases.assign(gateway=cases.previous_gateway, begin_ns=cases.time_ns, end_ns=cases.time_ns)
+    has_event = run.find_overlaps(cases, FAULTS, MAX_REROUTE_DELAY_NS)
+    for stall in run.list_events("stall"):
+        if stall.end_ns - stall.begin_ns > TOLERATED_STALL_NS:
+            is_recent = cases.time_ns.between(stall.begin_ns, stall.end_ns + MAX_REROUTE_DELAY_NS)
+            has_event |= is_recent & (cases.gateway == stall.gateway)
+    # It must end in time: with a return, with a move that `move_has_cause` judges, or with its desktop's frames.
+    last_capture_times_ns = run.tables["captured"].groupby("instance").capture_ns.max()
+    is_brief = cases.next_time_ns.fillna(cases.instance.map(last_capture_times_ns)) - cases.time_ns <= MAX_REROUTE_NS
+    has_stalled = run.measure_stalls(cases.time_ns - MAX_REROUTE_DELAY_NS, cases.time_ns) > TOLERATED_STALL_NS
+    return judge_cases("5 reroute_has_cause", cases, has_event & is_brief, is_brief & has_stalled)
+
+
 def check_moves(run: Run) -> Iterator[Finding]:
-    states = run.tables["states"].query(f"role == 'desktop' and state == {STATE_ACTIVE}")
-    moves = (
-        states[["session_id", "cause"]]
-        .join(run.sessions.group, on="session_id")
-        .assign(begin_ns=states.time_ns, end_ns=states.time_ns, gateway=states.groupby("instance").gateway.shift())
+    activations = list_activations(run)
+    yield check_reroutes(run, activations)
+    follows_reroute = activations.previous_cause == "reroute"
+    has_changed = activations.previous_gateway.notna() & (activations.previous_gateway != activations.gateway)
+    is_return = follows_reroute & (activations.gateway == activations.origin_gateway)
+    is_return &= activations.cause == "reroute_return"
+    moves = activations[(has_changed | follows_reroute) & (activations.cause != "reroute") & ~is_return]
+    # A reroute that becomes a move has left its gateway earlier.
+    moves = moves[["session_id", "cause", "group"]].assign(
+        begin_ns=moves.time_ns.where(has_changed, moves.previous_time_ns),
+        end_ns=moves.time_ns,
+        gateway=moves.previous_gateway.where(has_changed, moves.origin_gateway),
     )
-    moves = moves[moves.gateway.notna() & (moves.gateway != states.gateway)]
     has_event = run.find_overlaps(moves, (*FAULTS, *RESTARTS, "drain", "slow_uplink"), RESUME_LIMIT_NS)
     is_for_load = moves.cause.isin(["overload", "rebalance"]) & (run.sessions.video_mbps.sum() > run.uplink_mbps)
     has_stalled = run.find_machine_faults(moves.begin_ns - GRAY_RESUME_LIMIT_NS, moves.end_ns)

@@ -55,6 +55,9 @@ MUTATIONS = {
     "5 resume_keyframe": Mutation("outcomes", "time_ns > 3e9", "keyframe = 0", ALL_ROWS),
     "5 keyframe_size": Mutation("outcomes", "keyframe == 1", "outcome = 'keyframe_too_large'"),
     "5 move_has_cause": Mutation("events", "action == 'kill'", "action = 'stall'"),
+    "5 reroute_has_cause": Mutation(
+        "states", "role == 'desktop' and session_id == 11 and state == 1", "cause = 'reroute'"
+    ),
     "5 picture_age": Mutation("outcomes", FRAME, "outcome = 'shed'", 122),
     "5 first_picture": Mutation("outcomes", "session_id == 1 and time_ns < 5.5e9", "outcome = 'shed'", ALL_ROWS),
     "message_order": Mutation("received", INPUT, "message_index = message_index - 1"),
