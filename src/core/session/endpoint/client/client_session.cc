@@ -159,6 +159,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       if (!connection.is_activated()) early_sender_ids_[connection.get_parameters().id] = sender_id;
       return;
     }
+    verify_assumed_desktop(sender_id, now);
     if (std::exchange(is_sender_confirmed_, true)) return;
     const bool had_desktop = get_cipher().get_selected_id().has_value();
     const bool is_new_desktop = get_cipher().select_counterpart(sender_id);
@@ -178,6 +179,25 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       handle_desktop_state(*primary_, *state, now);
     }
     report_state(SessionState::active, "", now);
+    open_waiting_frames(now);
+  }
+
+  /// Call when the primary's key share or an authentic payload names the desktop. If the epoch was taken to continue
+  /// another desktop's frames, it starts again.
+  void verify_assumed_desktop(std::uint64_t desktop_id, Timestamp now) {
+    if (!std::exchange(is_desktop_assumed_, false) || desktop_id == get_cipher().get_selected_id()) return;
+    is_sender_confirmed_ = false;
+    restart_frames(now);
+  }
+
+  /// Gives up the decoder's references, and the previous primary's frames.
+  void restart_frames(Timestamp now) {
+    if (previous_primary_ != nullptr)
+      std::exchange(previous_primary_, nullptr)->start_close(CloseReason::session_moved, now);
+    sequencer_.start_epoch(first_frame_index_);
+  }
+
+  void open_waiting_frames(Timestamp now) {
     for (PooledBuffer& body : std::exchange(unopened_frames_, {})) handle_frame_body(*primary_, std::move(body), now);
   }
 
@@ -272,7 +292,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     }
     // The final record follows only after the close timeout, which the session may not outlast.
     if (primary_ != nullptr) handovers_.add_record(update_record(*primary_, now));
-    // The echo can overtake the key share, which takes the stream. The frames of any other desktop would not open.
+    // The echo can overtake the key share, which takes the stream. See verify_assumed_desktop.
     const bool is_same_desktop = connection.get_desktop_id()
                                      ? connection.get_desktop_id() == get_cipher().get_selected_id()
                                      : echo.epoch == epoch_ + 1;
@@ -289,9 +309,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       if (previous_primary_ != nullptr) send_heartbeat(*previous_primary_, now);
       if (get_next_frame_index() >= first_frame_index_) release_previous_primary();
     } else {
-      if (previous_primary_ != nullptr) previous_primary_->start_close(CloseReason::session_moved, now);
-      previous_primary_ = nullptr;
-      sequencer_.start_epoch(echo.first_frame_index);
+      restart_frames(now);
     }
     interruption_end_index_ = is_continued ? echo.continuation->resent_end_index : echo.first_frame_index;
     poll_interruption_report();
@@ -299,6 +317,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     input_.restart_transmission(connection.get_clock().get_min_round_trip());
     restart_channels(connection.get_clock().get_min_round_trip(), now);
     is_sender_confirmed_ = is_continued;
+    is_desktop_assumed_ = is_continued && !connection.get_desktop_id();
     unopened_frames_.clear();
     if (const auto sender = early_sender_ids_.extract(connection.get_parameters().id)) {
       handle_authentic_sender(connection, sender.mapped(), now);
@@ -365,6 +384,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     std::visit(
         Overloaded{[&](const KeyShare& share) {
                      handle_key_share(share, now);
+                     if (&connection == primary_) {
+                       verify_assumed_desktop(share.instance_id, now);
+                       open_waiting_frames(now);
+                     }
                      refuse_mismatched_desktop(now);
                    },
                    [&](const SealedMessage& sealed) { handle_sealed_message(connection, sealed, now); },
@@ -477,8 +500,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (!descriptor || primary_ == nullptr || &connection != find_carrier(descriptor->index)) return;
     const MutableByteView sealed = body.get_bytes().last(decoder.get_remaining_bytes().size());
     // The key share travels on the stream, which a frame can overtake. KeyConfirmation follows it there.
-    if (!is_sender_confirmed_ && !get_cipher().has_sender_keys(sealed) &&
-        unopened_frames_.size() < kMaxUnopenedFrameCount) {
+    const bool may_lack_keys = !is_sender_confirmed_ || (&connection == primary_ && !connection.get_desktop_id());
+    if (may_lack_keys && !get_cipher().has_sender_keys(sealed) && unopened_frames_.size() < kMaxUnopenedFrameCount) {
       unopened_frames_.push_back(std::move(body));
       return;
     }
@@ -759,6 +782,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   ClientSideConnection* previous_primary_ = nullptr;  // While it may still deliver a frame before that index.
   std::optional<std::uint64_t> cursor_index_;
   bool is_sender_confirmed_ = false;  // An authentic payload has arrived in this epoch.
+  bool is_desktop_assumed_ = false;   // Only its number shows that the epoch is from the selected desktop.
   std::map<ConnectionHandle, std::uint64_t>
       early_sender_ids_;  // Of a KeyConfirmation that has overtaken its epoch's echo.
   std::vector<PooledBuffer> unopened_frames_;

@@ -254,6 +254,38 @@ TEST_F(EndToEndTest, RestartOfEitherEndRenewsKeysAndResetsChannels) {
   }
 }
 
+// A restarted desktop may continue an epoch of its own that has the same number as the client's last one.
+TEST_F(EndToEndTest, RestartsContinuedEpochWhoseLateKeyShareNamesAnotherDesktop) {
+  start_session();
+  send_all_content("old");
+  ASSERT_EQ(count_arrivals("old"), 7);
+  gateway_.filter_packet = [this](TestPacket& packet) {
+    if (packet.is_to_gateway && !packet.is_datagram && packet.stream_id == desktop_io_->stream_id) {
+      auto message = Decoder(packet.bytes).decode_value<DesktopToGateway>();
+      if (auto* activation = message ? std::get_if<Activate>(&*message) : nullptr) {
+        activation->continuation = {.resent_end_index = activation->first_frame_index};
+        Encoder encoder;
+        const ByteView bytes = encoder.encode_message(*message);
+        packet.bytes.assign(bytes.begin(), bytes.end());
+      }
+    }
+    if (!find_end_to_end_message<GatewayToClient>(packet, *client_io_)) return true;
+    held_packets_.push_back(packet);
+    return false;
+  };
+  start_desktop();
+  run_for(2s);
+  submit_frame("first");
+  release_packets();
+  run_for(10ms);
+  EXPECT_THAT(client_events_.outcomes, ElementsAre("first"));
+
+  EXPECT_EQ(read_channel(*client_->get_channels()), "reset");
+  EXPECT_EQ(client_->get_channels()->write_bytes(1, view_as_bytes("rest of a file"), get_time()), std::nullopt);
+  send_all_content(kContent);
+  EXPECT_EQ(count_arrivals(kContent), 7);
+}
+
 TEST_F(EndToEndTest, DeliversAudioOnceAndAcceptsRestartedSource) {
   start_session();
   hold_packets([this](const TestPacket& packet) {
