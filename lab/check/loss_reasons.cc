@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "lab/check/keyframe_fit.h"
+#include "lab/check/move_checks.h"
 #include "lab/check/promise_limits.h"
 
 namespace vuora {
@@ -143,11 +144,30 @@ bool has_gateway_fault(const LostFrame& loss) {
   return std::ranges::any_of(select_rows(loss.session.wire, connected, &WireRow::time), has_failed);
 }
 
+/// Returns whether a reroute may have gone to a standby that failed before it could record a frame.
+bool has_failed_reroute(const LostFrame& loss) {
+  const Interval interval{loss.frame.capture_time - promise::kFrameDeadline, loss.outcome.time};
+  return std::ranges::any_of(loss.session.attachments, [&](const Attachment& attachment) {
+    const auto is_failed_standby = [&](const WireRow& row) {
+      return row.gateway != attachment.gateway && loss.run.gateways[row.gateway].is_faulty(interval);
+    };
+    const Interval connected{interval.begin - kMaxStandbySilence, interval.end};
+    return attachment.interval.contains(loss.frame.capture_time) &&
+           permits_reroute(loss.run.gateways[attachment.gateway], interval) &&
+           std::ranges::any_of(select_rows(loss.session.wire, connected, &WireRow::time), is_failed_standby);
+  });
+}
+
 bool has_moved(const LostFrame& loss) {
   const Interval interval{loss.frame.capture_time - promise::kMaxResumeTime,
                           loss.outcome.time + promise::kMaxResumeTime};
-  // A reroute may end before the desktop has given the new gateway any other frame than resent ones.
-  if (std::ranges::any_of(loss.session.find_sends(loss.frame.frame_index), &SendRow::is_resent)) return true;
+  // A reroute may end before the new gateway has recorded any other frame than resent ones.
+  const auto is_resent_meanwhile = [&](const SendRow& send) {
+    return send.is_resent &&
+           (send.frame_index == loss.frame.frame_index ||
+            Interval{loss.frame.capture_time - promise::kFrameDeadline, loss.outcome.time}.contains(send.enqueue_time));
+  };
+  if (std::ranges::any_of(loss.session.sends, is_resent_meanwhile) || has_failed_reroute(loss)) return true;
   return std::ranges::any_of(loss.session.attachments, [&](const Attachment& attachment) {
     return interval.contains(attachment.interval.end) ||
            has_fault(loss.run.gateways[attachment.gateway].faults, {Action::drain_gateway}, get_causal_interval(loss));

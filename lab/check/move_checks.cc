@@ -132,16 +132,25 @@ bool has_interruption_over(const GatewayRecords& gateway, Interval interval, Dur
 
 /// Returns whether attachment `index` began without the need for a keyframe: at a delta frame, after resent frames, or
 /// on a static screen.
-bool has_kept_references(const SessionRecords& session, std::size_t index) {
+bool has_kept_references(const RunRecords& run, const SessionRecords& session, std::size_t index) {
   const Attachment& source = session.attachments[index - 1];
   const Attachment& target = session.attachments[index];
-  if (has_failover_losses(session, {source.last_frame_time, source.interval.end})) return false;
+  const bool has_losses = has_failover_losses(session, {source.last_frame_time, source.interval.end});
+  // A trace need not have a tick for a static screen. Only the return then tells a reroute from a failover.
+  const bool has_return =
+      index + 1 < session.attachments.size() && session.attachments[index + 1].gateway == source.gateway;
+  const auto is_static_in_fault = [&](const CapturedRow& frame) {
+    const GatewayRecords& gateway = run.gateways[source.gateway];
+    return frame.is_static() ||
+           (has_return && !permits_reroute(gateway, {get_reroute_window(source).begin, frame.capture_time}));
+  };
   const CapturedRow* previous = nullptr;
   for (const CapturedRow& frame : select_rows(session.captured, {source.interval.begin, target.interval.begin + 1ns},
                                               &CapturedRow::capture_time)) {
     for (const SendRow& send : session.find_sends(frame.frame_index)) {
       if (send.gateway != target.gateway) continue;
-      if (send.is_resent || !frame.is_keyframe || (previous != nullptr && previous->is_static())) return true;
+      if (send.is_resent) return true;
+      if (!has_losses && (!frame.is_keyframe || (previous != nullptr && is_static_in_fault(*previous)))) return true;
     }
     previous = &frame;
   }
@@ -152,7 +161,7 @@ bool has_kept_references(const SessionRecords& session, std::size_t index) {
 bool is_reroute(const RunRecords& run, const SessionRecords& session, std::size_t index) {
   const Attachment& source = session.attachments[index - 1];
   return permits_reroute(run.gateways[source.gateway], get_reroute_window(source)) &&
-         has_kept_references(session, index);
+         has_kept_references(run, session, index);
 }
 
 /// Returns whether a small frame reached `source` so late that one of its workers may have stalled. That leaves no
@@ -222,8 +231,11 @@ void check_resent_frames(const CheckContext& context, const SessionRecords& sess
     judged_time = send.enqueue_time;
     source.last_frame_time = frame->capture_time;
     source.interval.end = send.enqueue_time;
+    const auto index = static_cast<std::size_t>(next - session.attachments.begin()) - 1;
+    const bool is_return = index > 0 && session.attachments[index - 1].gateway == send.gateway &&
+                           source.interval.get_length() <= promise::kMaxRerouteTime && is_reroute(run, session, index);
     result.judge_timed_case(
-        permits_reroute(run.gateways[source.gateway], get_reroute_window(source)) ||
+        is_return || permits_reroute(run.gateways[source.gateway], get_reroute_window(source)) ||
             find_move_cause(run, session, source, send.gateway) != MoveEvidence::none,
         [&] {
           return context.rig.explains_interruption(session, {frame->capture_time, send.enqueue_time}) ||
@@ -298,7 +310,7 @@ std::vector<SessionMove> check_moves(const CheckContext& context, const SessionR
           const bool may_be_return =
               index > 1 && session.attachments[index - 2].gateway == target && is_brief(session, index - 1);
           return context.rig.explains_interruption(session, {source.last_frame_time, source.interval.end}) ||
-                 (may_have_worker_stall(run, session, source) && has_kept_references(session, index)) ||
+                 (may_have_worker_stall(run, session, source) && has_kept_references(run, session, index)) ||
                  (may_be_return && may_have_worker_stall(run, session, session.attachments[index - 2]));
         },
         [&] {

@@ -215,19 +215,26 @@ struct KeyframeDuty {
 
 /// Returns the duty from the deaths and faults of over 300 ms that `change` has followed, and from the gray failures
 /// unless it `is_temporary`.
-std::optional<KeyframeDuty> find_fault_duty(const RunRecords& run, const GatewayChange& change, bool is_temporary) {
+std::optional<KeyframeDuty> find_fault_duty(const RunRecords& run, const SessionRecords& session,
+                                            const GatewayChange& change, bool is_temporary) {
   const GatewayRecords& gateway = run.gateways[change.previous->gateway];
+  // A fault that began after the new gateway had the frame has not caused the change.
+  Duration change_time = change.outcome->time;
+  for (const SendRow& send : session.find_sends(change.outcome->frame_index)) {
+    if (send.gateway == change.outcome->gateway) change_time = std::min(change_time, send.enqueue_time);
+  }
   std::optional<KeyframeDuty> duty;
   const auto add_fault = [&](Interval fault, Duration limit) {
-    if (!fault.intersects({change.captured.begin, change.outcome->time}) || fault.get_length() <= promise::kMaxStall)
-      return;
+    if (!fault.intersects({change.captured.begin, change_time}) || fault.get_length() <= promise::kMaxStall) return;
     // A fault that began before the session's arrival counts from that.
     const Duration start_time = std::max(fault.begin, change.arrival_time);
     if (!duty || start_time + limit < duty->start_time + duty->limit) duty = {start_time, limit};
   };
   for (const Fault& fault : gateway.faults) {
-    if (fault.permits_failover && fault.event->action != Action::drain_gateway)
-      add_fault(fault.interval, promise::kMaxResumeTime);
+    if (!fault.permits_failover || fault.event->action == Action::drain_gateway) continue;
+    // One cut of a gray failure has the limit of a lone one only if a reroute has followed it.
+    const bool is_gray = fault.is_gray && change_time > fault.interval.begin + promise::kMaxReturnableFault;
+    add_fault(fault.interval, is_gray ? promise::kMaxGrayResumeTime : promise::kMaxResumeTime);
   }
   for (const Interval& hang : gateway.hangs.get_intervals()) add_fault(hang, promise::kMaxResumeTime);
   for (const GrayFailure& failure : gateway.gray_failures) {
@@ -253,15 +260,18 @@ void check_resume_keyframes(const CheckContext& context, const SessionRecords& s
     };
     const bool is_part_of_reroute = (&change != changes.data() && is_return(*(&change - 1), change)) ||
                                     (&change != &changes.back() && is_return(change, *(&change + 1)));
-    std::optional<KeyframeDuty> duty = find_fault_duty(run, change, is_part_of_reroute);
+    std::optional<KeyframeDuty> duty = find_fault_duty(run, session, change, is_part_of_reroute);
     if (!duty && !is_part_of_reroute && change.has_loss) duty = {change.captured.end};
     if (!duty || session.find_frame(outcome.frame_index)->is_keyframe) {
       result.judge_case(true, [] { return std::string(); });
       continue;
     }
-    // If the new gateway fails too, the next one may be the first again.
+    // If the new gateway fails too, or an end restarts, the next one may be the first again.
+    const Interval due_period{duty->start_time, duty->start_time + duty->limit};
     const bool has_next_fault =
-        run.gateways[outcome.gateway].is_faulty({duty->start_time, duty->start_time + duty->limit});
+        run.gateways[outcome.gateway].is_faulty(due_period) ||
+        has_fault(run.get_group(session).faults, {Action::restart_clients, Action::restart_desktops},
+                  {change.captured.end, due_period.end});
     const OutcomeRow* keyframe = find_resume(
         session, run.get_group(session),
         {has_next_fault ? static_cast<GatewayId>(run.gateways.size()) : source, {duty->start_time, kEndOfTime}});

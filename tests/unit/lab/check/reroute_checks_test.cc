@@ -7,6 +7,8 @@
 namespace vuora {
 namespace {
 
+constexpr std::string_view kNoFault = "action = 'set_ingest'\nloss_percent = 0";
+
 class RerouteChecksTest : public testing::Test {
  protected:
   struct Leg {
@@ -48,6 +50,18 @@ class RerouteChecksTest : public testing::Test {
 
   [[nodiscard]] static std::string format_pause(double duration_s) {
     return "action = 'pause_gateway'\nduration_s = " + std::to_string(duration_s);
+  }
+
+  [[nodiscard]] static std::string format_event(double time_s, std::string_view keys) {
+    return "\n[[events]]\nat_s = " + std::to_string(time_s) + "\n" + std::string(keys);
+  }
+
+  /// Returns whether `true_reason` accepts that the frame captured at `time` was lost as session_moved.
+  [[nodiscard]] bool is_move_reason_accepted(Duration time) {
+    OutcomeRow& outcome = get_outcome(time);
+    outcome.is_shown = outcome.is_decoded = false;
+    outcome.reason = LossReason::session_moved;
+    return run_->count_violations(Clause::true_reason) == 0;
   }
 
   std::optional<SyntheticRun> run_;
@@ -119,6 +133,87 @@ TEST_F(RerouteChecksTest, PassesDrainWithoutKeyframeOnlyIfItLosesNoFrame) {
 
   set_keyframe(4s, true);
   EXPECT_EQ(judge_run(), "");
+}
+
+TEST_F(RerouteChecksTest, AcceptsKeyframeOfTheFirstGatewayOnlyAfterRestartOfAnEndpoint) {
+  const std::string restart = format_event(2.5, "action = 'restart_desktops'\ngroup = 'a'\nduration_s = 0.1");
+  for (const bool has_restart : {false, true}) {
+    for (const bool has_keyframe : {false, true}) {
+      start_run(format_pause(0.4) + (has_restart ? restart : ""), {{1, 2100ms}, {0, 3s}});
+      set_keyframe(3s, has_keyframe);
+      EXPECT_EQ(run_->count_violations(Clause::resume_keyframe) == 0, has_restart && has_keyframe);
+    }
+  }
+}
+
+TEST_F(RerouteChecksTest, RequiresNoKeyframeForFaultThatBeganAfterTheSessionHadLeft) {
+  for (const auto& [time_s, violation_count] : {std::pair(2.99, 1), {3.01, 0}}) {
+    start_run(std::string(kNoFault) + format_event(time_s, "gateway = 0\n" + format_pause(1)), {{1, 3s}});
+    EXPECT_EQ(run_->count_violations(Clause::resume_keyframe), violation_count);
+  }
+}
+
+TEST_F(RerouteChecksTest, GivesCutOfGrayFailureThreeSecondsUnlessRerouteFollowedIt) {
+  const std::string cuts =
+      "action = 'partition'\nside = 'clients'\nduration_s = 0.35\nrepeat_every_s = 0.5\nrepeat_count = 12";
+  for (const auto& [change_time, violation_count] : {std::pair(2100ms, 1), {4100ms, 0}}) {
+    start_run(cuts, {{1, change_time}});
+    // No frame arrives from the first cut until the change.
+    for (Duration time = 2s; time < change_time; time += SyntheticRun::kFrameInterval)
+      get_outcome(time).is_shown = get_outcome(time).is_decoded = false;
+    set_keyframe(4200ms, true);
+    EXPECT_EQ(run_->count_violations(Clause::resume_keyframe), violation_count);
+  }
+}
+
+TEST_F(RerouteChecksTest, AcceptsRerouteAtKeyframeOnlyIfNoFrameFellIntoTheStall) {
+  for (const bool has_frames : {false, true}) {
+    start_run(format_pause(0.25), {{1, 2400ms}, {0, 3s}});
+    set_keyframe(2400ms, true);
+    const auto is_removed = [&](const auto& row) {
+      return !has_frames && row.frame_index >= 99 && row.frame_index < 120;
+    };
+    std::erase_if(run_->get_rows<CapturedRow>(), is_removed);
+    std::erase_if(run_->get_rows<SendRow>(), is_removed);
+    std::erase_if(run_->get_rows<OutcomeRow>(), is_removed);
+    EXPECT_EQ(run_->count_violations(Clause::failover_cause) > 0, has_frames);
+  }
+}
+
+TEST_F(RerouteChecksTest, AcceptsLossInFailedRerouteOnlyWithStallAndFailedStandby) {
+  for (const bool has_stall : {false, true}) {
+    for (const bool has_failed_standby : {false, true}) {
+      start_run(format_pause(has_stall ? 0.2 : 0.04) +
+                    format_event(has_failed_standby ? 2.05 : 8, "action = 'kill_gateway'\ngateway = 1"),
+                {});
+      run_->add_delivery({0, 1, 1900ms, 1, 100});
+      std::ranges::stable_sort(run_->get_rows<WireRow>(), {}, &WireRow::time);
+      EXPECT_EQ(is_move_reason_accepted(2100ms), has_stall && has_failed_standby);
+    }
+  }
+}
+
+TEST_F(RerouteChecksTest, AcceptsReturnOfResentFramesAloneOnlyToTheFirstGateway) {
+  for (const GatewayId gateway : {0, 2}) {
+    start_run(std::string(kNoFault) + format_event(6, "gateway = 0\n" + format_pause(0.2)), {{1, 6100ms}});
+    SendRow send = run_->get_rows<SendRow>().back();
+    send.gateway = gateway;
+    send.is_resent = true;
+    run_->add_row(send);
+    EXPECT_EQ(run_->count_violations(Clause::failover_cause), gateway == 0 ? 0 : 1);
+  }
+}
+
+TEST_F(RerouteChecksTest, AcceptsLossInRerouteOnlyNearItsResentFrames) {
+  for (const auto& [time, is_accepted] : {std::pair(2100ms, true), {2500ms, false}}) {
+    start_run(format_pause(0.2), {});
+    SendRow send = run_->get_rows<SendRow>()[100];
+    send.gateway = 1;
+    send.enqueue_time = 2090ms;
+    send.is_resent = true;
+    run_->add_row(send);
+    EXPECT_EQ(is_move_reason_accepted(time), is_accepted);
+  }
 }
 
 }  // namespace
