@@ -76,7 +76,7 @@ void read_encoder_keys(TomlTable& table, Group& group, TraceCache& traces) {
   if (const auto mbps = table.read_number("max_mbps", 0.001, 100'000)) group.max_rate = PayloadRate::from_mbps(*mbps);
   group.adaptive = table.read_boolean("adaptive").value_or(group.adaptive);
   group.limits_frame_size = table.read_boolean("limits_frame_size").value_or(false);
-  group.reroutes_on_silence = table.read_boolean("reroutes_on_silence").value_or(false);
+  group.reroutes_on_silence = table.read_boolean("reroutes_on_silence").value_or(true);
   group.feedback_lag_frames =
       static_cast<int>(table.read_integer("feedback_lag_frames", 0, 1'000).value_or(group.feedback_lag_frames));
   if (const auto size = table.read_integer("keyframe_bytes", 1, kMaxScenarioFrameBytes)) group.keyframe_size = {*size};

@@ -75,7 +75,7 @@ struct Group {
   PayloadRate max_rate = PayloadRate::from_mbps(25);
   bool adaptive = true;
   bool limits_frame_size = false;
-  bool reroutes_on_silence = false;
+  bool reroutes_on_silence = true;
   int feedback_lag_frames = 3;
   PayloadBytes keyframe_size{300'000};
   bool aligned = false;

@@ -11,6 +11,8 @@ from lab import PROJECT_ROOT, wait_until
 STATE_ACTIVE = 1
 STATE_REFUSED = 2
 STATE_CLOSED = 3
+# These are no moves, and any stall of 45 ms can cause them. A reroute that becomes a move has another event.
+REROUTE_CAUSES = ("reroute", "reroute_return")
 FRAME_INTERVAL_S = 1 / 30
 
 
@@ -71,7 +73,7 @@ class Endpoint:
         self.gateway_id = None
         self.refusal_cause = None
         self.close_cause = None
-        self.activation_causes = []
+        self.activation_causes = []  # Without REROUTE_CAUSES.
         self.activations = []  # Each cause with its time.monotonic.
         self.renewal_requests = threading.Semaphore(0)
         self.handle = c_void_p()
@@ -89,8 +91,9 @@ class Endpoint:
 
     def handle_event(self, _, event):
         if event[0].state == STATE_ACTIVE:
-            self.activations.append((event[0].cause.decode(), time.monotonic()))
-            self.activation_causes.append(event[0].cause.decode())
+            if (cause := event[0].cause.decode()) not in REROUTE_CAUSES:
+                self.activations.append((cause, time.monotonic()))
+                self.activation_causes.append(cause)
             self.gateway_id = event[0].gateway_id
         if event[0].state == STATE_REFUSED:
             self.refusal_cause = event[0].cause.decode()

@@ -51,7 +51,9 @@ def test_sessions_resume_once_after_gateway_fault(simulate_scenario, fault):
 def test_stalls_and_client_outages_move_no_session(simulate_scenario):
     summary = simulate_scenario(read_scenario("no_failover"))
 
-    assert get_row(summary, "clauses", clause="failover_cause")["judged"] == 0
+    reroute_count = sum(row["reroutes"] for row in summary["reroutes"])
+    assert count_moves(summary) == 0
+    assert get_row(summary, "clauses", clause="failover_cause")["judged"] == reroute_count
 
 
 def test_rolling_restart_keeps_every_picture_under_500_ms_old(simulate_scenario):

@@ -189,7 +189,8 @@ def test_stalling_gateway_process_reports_itself_degraded_and_recovers(fleet, op
         time.sleep(0.15)
         stalling.process.send_signal(signal.SIGCONT)
         time.sleep(0.15)
-        return session.desktop.gateway_id != stalling.gateway_id and stalling.get_status()["state"] == "degraded"
+        has_moved = session.desktop.gateway_id != stalling.gateway_id and len(session.desktop.activation_causes) > 1
+        return has_moved and stalling.get_status()["state"] == "degraded"
 
     wait_until_on_quiet_host(stall_gateway)
     assert stalling.get_status()["degradation_cause"] == "process_stalls"

@@ -173,7 +173,8 @@ events = [
 def test_silent_kill_is_detected_only_by_timeout(run_scenario, host_stalls, network):
     run = run_scenario(
         "duration_s = 5\ncluster.gateway_count = 2\n"
-        "events = [{at_s = 2, action = 'kill_gateway', gateway = 0, silent = true}]" + format_group("a", "gateway = 0"),
+        "events = [{at_s = 2, action = 'kill_gateway', gateway = 0, silent = true}]"
+        + format_group("a", "gateway = 0\nreroutes_on_silence = false"),
         f"--network={network}",
     )
     assert find_last_gateways(run, after_s=2) == {0: 1, 1: 1}

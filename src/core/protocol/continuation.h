@@ -16,7 +16,8 @@ namespace vuora {
 ///   failover        the previous primary has failed or is degraded, so a keyframe follows
 ///   reroute         the previous primary is late, and the session may return to it
 ///   reroute_return  that return
-VUORA_ENUM(ContinuationKind, planned_move, failover, reroute, reroute_return);
+///   forced_return   a return from a gateway that may have failed itself, so a keyframe follows
+VUORA_ENUM(ContinuationKind, planned_move, failover, reroute, reroute_return, forced_return);
 
 /// Returns whether an epoch of `kind` counts as a move from its start.
 [[nodiscard]] constexpr bool is_move(ContinuationKind kind) {

@@ -167,6 +167,7 @@ void PathSender::handle_loss(const SentBurst& datagram, DropCause cause) {
 bool PathSender::is_replaced(const SentBurst& datagram) const { return frames_.is_replaced(datagram); }
 
 void PathSender::switch_route(const Route& route, Timestamp now) {
+  if (status_.is_validated) status_.route_change_time = now;
   const bool is_port_change = route.address.ip == status_.route.address.ip &&
                               route.is_tunnelled == status_.route.is_tunnelled &&
                               route.get_framing_size() == status_.route.get_framing_size();

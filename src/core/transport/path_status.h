@@ -13,6 +13,7 @@ struct PathStatus {
   bool is_measured = false;         // `estimate.capacity` comes from a measurement, here or on the previous gateway.
   bool has_standing_queue = false;  // Another program keeps the link's queue full, although this flow has backed off.
   Route route;
+  Timestamp route_change_time = Timestamp::min();  // When `route` replaced another validated one.
   /// The newest released frame that reported losses leave undecodable. Starting a keyframe resets it.
   std::optional<FrameIndex> newest_incomplete_index;
   PathEstimate estimate;

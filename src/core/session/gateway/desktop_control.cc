@@ -11,6 +11,8 @@ constexpr Duration kMaxReplicatingRoundTrip = 45ms;
 constexpr Duration kMaxSteadyRoundTrip = 35ms;
 /// A client at a round trip of 300 ms notices a reset and is activated again within this time, also in a tunnel.
 constexpr Duration kClientReturnTimeout = 3s;
+/// All of a client's connections follow a change of its address within this time, also on a lossy link.
+constexpr Duration kRebindDuration = 1s;
 
 LossReason get_loss_reason(CloseReason reason, Role closing_role, bool is_move_expected) {
   switch (reason) {
@@ -47,8 +49,13 @@ void DesktopControl::reserve_slot(const ReservationRequest& request, Timestamp n
   if (!desktop.admit_message(EndToEndChannel::control, sizeof(request), now)) return;
   if (flow_ && flow_->get_suspension()) end_suspended_flow(now);
   if (flow_) return;
-  desktop.send_message(account_.acquire_slot() ? moves_.reserve_slot(request.move, desktop.get_weight(), now)
-                                               : ReservationAnswer{});
+  // The primary may not have validated the client's new address yet, which is no fault of it.
+  ClientConnection* const connection = endpoints_.get_connection();
+  const bool is_rebinding = request.move.cause == MoveCause::client_report && connection != nullptr &&
+                            connection->get_path().get_status().route_change_time > now - kRebindDuration;
+  desktop.send_message(!is_rebinding && account_.acquire_slot()
+                           ? moves_.reserve_slot(request.move, desktop.get_weight(), now)
+                           : ReservationAnswer{});
 }
 
 void DesktopControl::activate_flow(const Activate& request, Timestamp now) {

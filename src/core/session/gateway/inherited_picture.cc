@@ -37,7 +37,7 @@ MonitorMask InheritedPicture::take_stale_monitors(const ClientStatus& status) {
 bool InheritedPicture::lacks_keyframe(MonitorId monitor_id, const ClientStatus* status) const {
   if (!is_keyframe_due_) return false;
   if (status != nullptr) return (status->unrefreshed_monitors.value_or(0) & get_monitor_bit(monitor_id)) != 0;
-  return continuation_.kind == ContinuationKind::failover || continuation_.kind == ContinuationKind::reroute;
+  return continuation_.kind != ContinuationKind::planned_move && continuation_.kind != ContinuationKind::reroute_return;
 }
 
 bool InheritedPicture::needs_grant(MonitorId monitor_id, const ClientStatus* status) const {

@@ -23,7 +23,7 @@ class RerouteTest : public testing::Test {
                        int gateway_count = 2) {
     run_.emplace(
         fmt::format("duration_s = 7\ncluster.gateway_count = {}\nevents = [{}]\n[[groups]]\nname = 'users'\n"
-                    "reroutes_on_silence = true\nsession_count = {}\ngateway = 0\ntrace = 'traces/{}.csv'\n{}",
+                    "session_count = {}\ngateway = 0\ntrace = 'traces/{}.csv'\n{}",
                     gateway_count, events, kReroutedSessionCount, trace, group_keys));
     EXPECT_THAT(run_->get_failures(), IsEmpty());
   }
@@ -156,6 +156,31 @@ TEST_F(RerouteTest, SessionSurvivesDeathOfTheGatewayThatItWasReroutedTo) {
   simulate_events(fmt::format("{}, {{at_s = 3.25, action = 'kill_gateway', gateway = 1}}", kStallEvent),
                   "link.delay_ms = 40");
   expect_causes(ElementsAre("reroute", "connection_closed"));
+}
+
+TEST_F(RerouteTest, ReturnsWithKeyframeFromGatewayThatDiesSilently) {
+  simulate_events(fmt::format("{}, {{at_s = 3.3, action = 'kill_gateway', gateway = 1, silent = true}}", kStallEvent));
+  expect_causes(ElementsAre("reroute", "reroute_return"));
+  EXPECT_GE(count_keyframes(), kReroutedSessionCount);
+  EXPECT_LE(find_longest_freeze_ms(), 300);
+}
+
+TEST_F(RerouteTest, StaysAwayFromGatewayThatEchoesAgainButIsCutFromTheClients) {
+  simulate_events(fmt::format(
+      "{}, {{at_s = 3.1, action = 'partition', gateway = 0, side = 'clients', duration_s = 1.5}}", kStallEvent));
+  expect_causes(ElementsAre("reroute", "client_report"));
+}
+
+TEST_F(RerouteTest, StaysAwayFromGatewayThatKeepsStalling) {
+  simulate_events(
+      "{at_s = 2.5, action = 'pause_gateway', gateway = 0, duration_s = 0.2, repeat_every_s = 0.5, repeat_count = 9}");
+  expect_causes(ElementsAre("reroute", "gateway_degraded"));
+}
+
+TEST_F(RerouteTest, NewAddressOfTheClientReroutesNothing) {
+  simulate_events("{at_s = 2.5, action = 'rebind', group = 'users', repeat_every_s = 0.3, repeat_count = 12}",
+                  "link.loss_percent = 8\ninput_hz = 30");
+  expect_causes(testing::Not(testing::Contains("reroute")));
 }
 
 }  // namespace

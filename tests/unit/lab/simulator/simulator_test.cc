@@ -30,6 +30,7 @@ std::string build_scenario(std::string_view events, int seed = 1) {
     session_count = {}
     trace = "traces/office.csv"
     gateway = 0
+    reroutes_on_silence = false  # A reroute would hide the action's effect.
     cursor_hz = 30
     input_hz = 10
     audio_hz = 50

@@ -243,7 +243,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       send_newest_cursor(now);
       frames_.resend_frames(rate_target_, now);
       const ContinuationKind kind = activation.continuation->kind;
-      if (kind == ContinuationKind::failover || kind == ContinuationKind::reroute)
+      if (kind != ContinuationKind::planned_move && kind != ContinuationKind::reroute_return)
         observer_.handle_client_arrival(activation.cause, now);
       return;
     }

@@ -66,7 +66,7 @@ void DesktopSideConnection::write_datagram(ByteView datagram) {
 std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionUpdate& update, Timestamp now) {
   acknowledgment_time_ = std::max(
       now, last_heartbeat_time_ + kMinAcknowledgmentInterval + update.flow_control.batch_delays.frame.to_duration());
-  update_time_ = now;
+  const Timestamp previous_update_time = std::exchange(update_time_, now);
   update_due_time_ = kNever;
   health_ = update.health;
   get_echoes().set_assigned_interval(health_.heartbeat_interval.to_duration());
@@ -92,7 +92,10 @@ std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionU
     const auto get_received = [](const AttachedClient& client) {
       return client.checkpoint.transport.confirmed.received;
     };
-    if (get_received(attachment_->client) != get_received(*update.client)) attachment_->delivery_time = now;
+    if (get_received(attachment_->client) != get_received(*update.client)) {
+      attachment_->delivery_time = now;
+      attachment_->earliest_delivery_time = previous_update_time;
+    }
     attachment_->client = *update.client;
   }
   return last_checkpoint;

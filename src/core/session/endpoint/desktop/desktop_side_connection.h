@@ -25,6 +25,7 @@ class DesktopSideConnection final : public GatewayConnection, private IngestChan
     bool is_replaced = false;                      // A newer client instance exists.
     std::optional<Timestamp> failure_report_time;  // When the client last reported the connection as failed.
     Timestamp delivery_time = Timestamp::min();    // When a checkpoint last showed that more datagrams had arrived.
+    Timestamp earliest_delivery_time = Timestamp::min();  // Of the update before that one.
     std::uint64_t announced_state_version = 0;
     bool is_end_announced = false;
     std::optional<std::uint64_t> handed_over_version;  // Of the checkpoint.

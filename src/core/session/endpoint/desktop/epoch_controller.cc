@@ -65,6 +65,14 @@ void EpochController::handle_client_replacement(std::uint64_t instance_id, Times
   if (std::ranges::count(replaced_client_ids_, instance_id) == 0) replacement_time_ = now;
 }
 
+bool EpochController::handle_route_answer(const DesktopSideConnection& connection, const RouteAnswer& answer,
+                                          Timestamp now) {
+  if (!connection.has_client()) return false;
+  if (!suspended_) return trigger_.handle_route_answer(answer);
+  if (&connection == &suspended_->get_connection()) suspended_->handle_route_answer(answer, now);
+  return false;
+}
+
 LossReason EpochController::get_interruption_reason() const {
   switch (move_cause_) {
     case MoveCause::session_start:
@@ -101,6 +109,7 @@ void EpochController::handle_update(DesktopSideConnection& connection, const Ses
         now);
   }
   if (const auto last_checkpoint = connection.handle_update(update, now)) handovers_.add_record(*last_checkpoint);
+  if (suspended_ && &connection == &suspended_->get_connection()) suspended_->handle_echo(now);
   if (update.client) handovers_.save_open_record(update.client->checkpoint);
   if (&connection == primary_ && disconnect_deadline_) end_epoch(MoveCause::client_disconnected, now);
   if (!update.client || !connection.is_established() || !connection.get_echoes().has_echoed()) return;
@@ -131,13 +140,13 @@ void EpochController::handle_update(DesktopSideConnection& connection, const Ses
   }
   if (!state_.is_fleet_full) observer_.handle_state(SessionState::active, get_state_cause(), now);
   trigger_.handle_primary_update(update, now);
-  if (suspended_) suspended_->handle_primary_update(update);
+  if (suspended_) suspended_->handle_primary_update(update, now);
   observer_.handle_primary_update(update, update_time, now);
 }
 
 std::string_view EpochController::get_state_cause() const {
-  return continuation_kind_ && !is_move(*continuation_kind_) ? get_enum_name(*continuation_kind_)
-                                                             : get_enum_name(move_cause_);
+  if (!continuation_kind_ || is_move(*continuation_kind_)) return get_enum_name(move_cause_);
+  return get_enum_name(suspended_ ? ContinuationKind::reroute : ContinuationKind::reroute_return);
 }
 
 void EpochController::identify_client(DesktopSideConnection& connection, const ClientInstance& instance,
@@ -461,15 +470,20 @@ void EpochController::poll_reroute(Timestamp now) {
     start_epoch(decision->standby, decision->cause, ContinuationKind::reroute, now);
     return;
   }
-  switch (suspended_->poll_step(*primary_, now)) {
+  const SuspendedPrimary::Step step = suspended_->poll_step(*primary_, now);
+  switch (step) {
     case SuspendedPrimary::Step::wait:
       break;
     case SuspendedPrimary::Step::request_keyframe:
       primary_->send_message(ConfirmReroute{});
       break;
     case SuspendedPrimary::Step::return_session:
-      if (can_continue_epoch())
-        start_epoch(suspended_->get_connection(), move_cause_, ContinuationKind::reroute_return, now);
+    case SuspendedPrimary::Step::force_return:
+      if (!can_continue_epoch()) break;
+      start_epoch(suspended_->get_connection(), move_cause_,
+                  step == SuspendedPrimary::Step::force_return ? ContinuationKind::forced_return
+                                                               : ContinuationKind::reroute_return,
+                  now);
       break;
     case SuspendedPrimary::Step::confirm_move:
       confirm_move(now);

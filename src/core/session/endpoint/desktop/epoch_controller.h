@@ -44,9 +44,7 @@ class EpochController {
   void handle_client_replacement(std::uint64_t instance_id, Timestamp now);
   /// Returns whether `answer` names the first frame that the client lacks.
   [[nodiscard]] bool handle_route_answer(const DesktopSideConnection& connection, const RouteAnswer& answer,
-                                         Timestamp now) {
-    return connection.has_client() && trigger_.handle_route_answer(connection, answer, now);
-  }
+                                         Timestamp now);
   void handle_keyframe_grant(Timestamp now) { placement_.handle_keyframe_grant(now); }
 
   /// Dials and marks the connections that the session needs, and moves the session if it must and can.

@@ -163,8 +163,8 @@ FrameIndex FrameSender::find_resend_index(MoveCause cause, bool is_orderly, Time
 void FrameSender::continue_epoch(DesktopSideConnection& connection, Activate activation, LossReason interruption_reason,
                                  Timestamp now) {
   Continuation& continuation = activation.continuation.value();
-  const bool is_orderly = continuation.kind == ContinuationKind::planned_move ||
-                          (continuation.kind == ContinuationKind::reroute_return && connection_->is_epoch_confirmed());
+  const bool is_orderly =
+      continuation.kind == ContinuationKind::planned_move || continuation.kind == ContinuationKind::reroute_return;
   continuation.resent_end_index = get_sent_end_index();
   // A connection carries each index at most once.
   const FrameIndex first_index =

@@ -272,7 +272,8 @@ class DesktopFanOut final : public ObservedDesktop, private DesktopObserver, pri
         .broker_secret = config_.broker_secret,
         .read_clock_slew = config_.read_clock_slew,
         .read_suspended_duration = config_.read_suspended_duration,
-        .record_dial = std::bind_front(options_.record_dial, observer_id)};
+        .record_dial = std::bind_front(options_.record_dial, observer_id),
+        .reroutes_on_silence = config_.reroutes_on_silence};
     ObserverFlow& flow = flows_.emplace_back(config, options_, io_, flow_count_, static_cast<Owner&>(*this), now);
     flow.set_open_monitors(monitors_);
     if (cursor_) flow.send_cursor(*cursor_, now);

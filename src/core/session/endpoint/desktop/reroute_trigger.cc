@@ -3,8 +3,6 @@
 namespace vuora {
 namespace {
 
-// Promise 5 permits no reroute for a stall of 40 ms. The rest is for the backlog of such a stall.
-constexpr Duration kRerouteLateness = 45ms;
 // The standby and the client are asked from this lateness on, so that their answers add no delay.
 constexpr Duration kSuspicionLateness = 15ms;
 // A standby that takes longer than this and a round trip may share the primary's stall.
@@ -15,9 +13,10 @@ constexpr Duration kPrimaryProbeInterval = 13ms;
 // The verdict of failure is then near, and the frames to resend have expired.
 constexpr Duration kMaxRerouteLateness = 400ms;
 constexpr Duration kRouteProbeInterval = 15ms;
-// At the end of an outage of the client's own link, one probe can precede the primary's next datagram.
-constexpr int kMinSilenceCount = 2;
-constexpr int kMaxRouteProbeCount = 4;
+// At the end of an outage of the client's own link, one probe can precede the primary's next datagram. A policer can
+// pass two.
+constexpr int kMinSilenceCount = 3;
+constexpr int kMaxRouteProbeCount = 5;
 // A gateway that keeps stalling is left as degraded, and a fleet that does so is not relieved by reroutes.
 constexpr Duration kMinRerouteInterval = 4s;
 constexpr Duration kMaxRerouteInterval = 64s;
@@ -46,8 +45,7 @@ void RerouteTrigger::handle_reservation_answer(DesktopSideConnection& connection
   connection.get_reservation().handle_answer(answer, now);
 }
 
-bool RerouteTrigger::handle_route_answer(const DesktopSideConnection& /*connection*/, const RouteAnswer& answer,
-                                         Timestamp /*now*/) {
+bool RerouteTrigger::handle_route_answer(const RouteAnswer& answer) {
   silence_count_ = answer.is_primary_silent ? silence_count_ + 1 : 0;
   return request_ || (answer.is_primary_silent && feedback_overdue_time_ != kNever);
 }
@@ -59,8 +57,8 @@ void RerouteTrigger::reset_suspicion() {
 }
 
 DesktopSideConnection* RerouteTrigger::find_standby(const DesktopSideConnection& primary, Timestamp now) const {
-  if (now < earliest_time_ || lacks_cpu_time_ || connections_.get_policy().is_fleet_overloaded(now) ||
-      connections_.is_fleet_unsteady(now)) {
+  if (now < earliest_time_ || lacks_cpu_time_ || primary.has_stalled(now) ||
+      connections_.get_policy().is_fleet_overloaded(now) || connections_.is_fleet_unsteady(now)) {
     return nullptr;
   }
   return connections_.find_connection([&](const DesktopSideConnection& connection) {
@@ -97,8 +95,7 @@ std::optional<RerouteTrigger::Decision> RerouteTrigger::poll_reroute(DesktopSide
 bool RerouteTrigger::poll_silence(DesktopSideConnection& primary, DesktopSideConnection& standby, Duration lateness,
                                   Timestamp now) {
   // Without datagrams, one lost segment silences a healthy gateway for TCP's retransmission timeout.
-  if (primary.get_ingest() == nullptr || !primary.get_ingest()->has_datagram_path() || primary.has_stalled(now))
-    return false;
+  if (primary.get_ingest() == nullptr || !primary.get_ingest()->has_datagram_path()) return false;
   // The answer spares the link the frames that the primary has sent since its last update.
   if (!request_) standby.send_end_to_end_message(EndToEndChannel::control, RouteProbe{});
   const bool is_granted = poll_reservation(standby, MoveCause::gateway_silent, now);

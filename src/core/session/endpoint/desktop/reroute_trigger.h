@@ -5,6 +5,9 @@
 
 namespace vuora {
 
+/// Promise 5 permits no reroute for a stall of 40 ms. The rest is for the backlog of such a stall.
+inline constexpr Duration kRerouteLateness = 45ms;
+
 /// Decides when a desktop reroutes its session through a standby. It sends nothing while the primary and the client's
 /// feedback there are on time. See journal/rerouting.md.
 class RerouteTrigger {
@@ -20,7 +23,7 @@ class RerouteTrigger {
   void handle_primary_update(const SessionUpdate& update, Timestamp now);
   void handle_reservation_answer(DesktopSideConnection& connection, const ReservationAnswer& answer, Timestamp now);
   /// Returns whether `answer` belongs to the current suspicion, and names the first frame that the client lacks.
-  bool handle_route_answer(const DesktopSideConnection& connection, const RouteAnswer& answer, Timestamp now);
+  bool handle_route_answer(const RouteAnswer& answer);
   /// Ends the current suspicion. Call when the primary changes, or the session cannot be rerouted.
   void reset_suspicion();
 
