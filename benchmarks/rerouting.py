@@ -17,7 +17,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from run_results import VUORA, print_table
+from run_results import print_table
 from scenario_runs import SCENARIO_DIRECTORY, Figures, SampledRun
 
 Table = dict[str, Any]
@@ -36,13 +36,12 @@ class Case:
     scenario: Table
     # The upper limit of each figure, by group.
     targets: dict[str, Figures] = field(default_factory=dict)
-    # If set, no group may lose more frames than with the baseline program.
+    # If set, no group may lose more frames than without rerouting.
     needs_baseline: bool = False
 
 
 def define_group(name: str, session_count: int, trace: str, gateway: int = 0, **keys: Any) -> Table:
     trace_path = SCENARIO_DIRECTORY.parent / "data" / "traces" / f"{trace}.csv"
-    keys["reroutes_on_silence"] = True
     return {"name": name, "session_count": session_count, "trace": str(trace_path), "gateway": gateway, **keys}
 
 
@@ -121,7 +120,7 @@ def define_cpu_shortage() -> Case:
     groups = [define_group(f"video{gateway}", 130, "video", gateway, cursor_hz=60) for gateway in range(3)]
     events = [*(STORM | {"group": group["name"]} for group in groups), define_pause(0.3)]
     scenario = define_scenario(groups, events, gateway_count=3, gateway_core_count=1)
-    return Case(scenario, {group["name"]: {} for group in groups}, needs_baseline=True)
+    return Case(scenario, {group["name"]: {"reroutes": math.inf} for group in groups}, needs_baseline=True)
 
 
 CASES: dict[str, Callable[[], Case]] = {
@@ -224,10 +223,11 @@ class Measurement:
         }
 
 
-def measure_case(case: Case, command: str, seed: int, program: Path) -> tuple[dict[str, Figures], list[str]]:
+def measure_case(case: Case, command: str, seed: int, reroutes: bool = True) -> tuple[dict[str, Figures], list[str]]:
     """Return the figures of each group that has targets, and the check's failures."""
+    groups = [group | {"reroutes_on_silence": reroutes} for group in case.scenario["groups"]]
     with tempfile.TemporaryDirectory() as directory:
-        run = SampledRun(case.scenario | {"seed": seed}, command, Path(directory), program)
+        run = SampledRun(case.scenario | {"seed": seed, "groups": groups}, command, Path(directory))
         measurement = Measurement(run)
     failures = run.summary["failures"][:1] or ["the run is invalid"]
     return {group: measurement.measure_group(group) for group in case.targets}, failures * (
@@ -241,7 +241,7 @@ def main() -> None:
     parser.add_argument("--command", choices=("simulate", "run"), default="simulate")
     parser.add_argument("--run-count", type=int, default=3)
     parser.add_argument("--first-seed", type=int, default=secrets.randbelow(10**9), help="random by default")
-    parser.add_argument("--baseline", type=Path, help="a build of vuora without rerouting, which runs alternately")
+    parser.add_argument("--baseline", action="store_true", help="alternate with runs that do not reroute on silence")
     arguments = parser.parse_args()
     if unknown_cases := [name for name in arguments.cases if name not in CASES]:
         parser.error(f"unknown CASE {', '.join(unknown_cases)}; choose from {', '.join(CASES)}")
@@ -249,17 +249,14 @@ def main() -> None:
     rows, miss_count = [], 0
     for name in arguments.cases:
         case = CASES[name]()
-        if case.needs_baseline and not arguments.baseline:
-            print(f"{name} is left out, because it needs --baseline")
-            continue
         runs, baseline_runs = [], []
         for seed in seeds:
-            if arguments.baseline:
-                baseline_runs.append(measure_case(case, arguments.command, seed, arguments.baseline)[0])
-            figures, failures = measure_case(case, arguments.command, seed, VUORA)
+            if arguments.baseline or case.needs_baseline:
+                baseline_runs.append(measure_case(case, arguments.command, seed, reroutes=False)[0])
+            figures, failures = measure_case(case, arguments.command, seed)
             if any("added_keyframes" in targets for targets in case.targets.values()):
                 calm_case = Case(case.scenario | {"events": []}, case.targets)
-                calm_figures = measure_case(calm_case, arguments.command, seed, VUORA)[0]
+                calm_figures = measure_case(calm_case, arguments.command, seed)[0]
                 for part in (figures, *baseline_runs[-1:]):
                     for group, values in part.items():
                         values["added_keyframes"] = values["keyframes"] - calm_figures[group]["keyframes"]
