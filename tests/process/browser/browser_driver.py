@@ -27,7 +27,7 @@ CHROMIUM_FLAGS = [
     "--disable-background-networking",
     "--disable-component-update",
     "--disable-sync",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 10.*",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 10.*, EXCLUDE 198.18.*",
     "--use-fake-device-for-media-stream",
     "--use-fake-ui-for-media-stream",
     *(["--no-sandbox"] if os.geteuid() == 0 else []),
