@@ -38,6 +38,10 @@ constexpr Duration kNetworkQueueDuration = 2 * kObservationPeriod;
 constexpr Duration kMaxRouteRoundTrip = 700ms;
 // The route may have become this much shorter since the newest sample.
 constexpr Duration kMaxUnobservedRouteDecrease = 24ms;
+// This much of a round trip may be time in the hosts, which need not be symmetric.
+constexpr Duration kMaxLocalRoundTrip = 5ms;
+// The part of the base round trip that is not taken for distance, as a multiple of the variation.
+constexpr int kQueueDelayPerVariation = 4;
 
 }  // namespace
 
@@ -73,6 +77,27 @@ void ClockOffset::add_sample(const Sample& sample) {
   detect_longer_route(now);
   measure_variation(drift, now);
   update_round_trip_bounds(now);
+  update_estimated_offset(transit, drift);
+}
+
+void ClockOffset::update_estimated_offset(const DurationPair& transit, Duration drift) {
+  lowest_round_trip_ = std::min(lowest_round_trip_, transit.upstream + transit.downstream);
+  // Queues in both directions look like a longer route until one of them drains, but they do not move the clocks. So
+  // the bounds from the fastest samples stay until a newer sample contradicts them.
+  auto& [lower, upper] = offset_bounds_;
+  lower = std::clamp(lower - drift, -transit.downstream, transit.upstream - lowest_round_trip_);
+  upper = std::clamp(upper + drift, lowest_round_trip_ - transit.downstream, transit.upstream);
+  // A delay that varies is a queue, which may be in one direction only.
+  const Duration queue_delay =
+      variation_ ? kQueueDelayPerVariation * (variation_->upstream + variation_->downstream) : get_min_round_trip();
+  const auto halve_round_trip = [](Duration round_trip) {
+    return std::max(round_trip - kMaxLocalRoundTrip, Duration{}) / 2;
+  };
+  const Duration route_round_trip = get_min_round_trip();
+  const Duration estimate = std::clamp(lower + halve_round_trip(lowest_round_trip_ - queue_delay),
+                                       min_offset_ + halve_round_trip(route_round_trip - queue_delay),
+                                       min_offset_ + halve_round_trip(route_round_trip) + queue_delay);
+  estimated_offset_ = std::min(estimate, upper - (lowest_round_trip_ / 2));
 }
 
 void ClockOffset::add_network_queue(const QueueReport& report) {
@@ -113,6 +138,7 @@ void ClockOffset::initialize_base(const DurationPair& transit, Timestamp now) {
   const Duration upstream_delay =
       std::max(queue_delay_.upstream, is_upstream_queued ? excess - queue_delay_.downstream : Duration{});
   base_ = {transit.upstream - std::min(upstream_delay, excess), transit.downstream};
+  offset_bounds_ = {-transit.downstream, transit.upstream};
   start_time_ = period_start_time_ = now;
 }
 
@@ -193,6 +219,7 @@ void ClockOffset::measure_variation(Duration drift, Timestamp now) {
   if (buckets_.size() < 2) return;
   const DurationPair variation =
       select_queue_delays({buckets_.data(), buckets_.size()}, std::max<std::size_t>(buckets_.size() / 4, 1));
+  variation_ = variation;
   // Variation that both directions have is jitter, which hides only a few times its own size.
   const Duration queue_variation = std::max(variation.downstream - variation.upstream, Duration{});
   max_standing_delay_ =

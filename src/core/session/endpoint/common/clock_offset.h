@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "core/base/time.h"
 #include "core/protocol/heartbeat.h"
@@ -67,6 +68,8 @@ class ClockOffset {
 
   /// Returns a reading that the gateway's clock had certainly reached at `local_time`.
   [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp local_time) const { return local_time + min_offset_; }
+  /// Returns the gateway's clock at `local_time` if the route is symmetric. A queue makes the result early, not late.
+  [[nodiscard]] Timestamp estimate_gateway_time(Timestamp local_time) const { return local_time + estimated_offset_; }
   /// Returns when a datagram left the gateway, on its clock, if it arrives at `local_time` with the base transit.
   [[nodiscard]] Timestamp get_unqueued_send_time(Timestamp local_time) const { return local_time - base_.downstream; }
   /// Returns the minimum on the current route.
@@ -108,12 +111,17 @@ class ClockOffset {
   }
   void measure_variation(Duration drift, Timestamp now);
   void update_round_trip_bounds(Timestamp now);
+  void update_estimated_offset(const DurationPair& transit, Duration drift);
   [[nodiscard]] Duration estimate_standing_delay() const;
 
   Duration min_route_increase_ = 30ms;
   Timestamp start_time_;
   std::optional<Timestamp> last_sample_time_;
-  Duration min_offset_{};  // A lower bound on the gateway's clock minus the local one.
+  Duration min_offset_{};                        // A lower bound on the gateway's clock minus the local one.
+  std::pair<Duration, Duration> offset_bounds_;  // Lower and upper. A route change leaves them as they are.
+  Duration estimated_offset_{};
+  Duration lowest_round_trip_ = Duration::max();  // On any route.
+  std::optional<DurationPair> variation_;         // The lower quartile of the queue delays in `buckets_`.
   DurationPair base_;
   DurationPair queue_delay_;  // Of the newest sample.
   boost::container::static_vector<Bucket, kMaxBucketCount> buckets_;

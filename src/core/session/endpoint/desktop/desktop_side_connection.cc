@@ -20,8 +20,6 @@ constexpr Duration kStaticReportInterval = 1s;
 constexpr PayloadBytes kLossyStreamKeyframeBudget{8'000};
 // While one gateway is silent, another one's echoes must be this frequent to show that the desktop's network works.
 constexpr Duration kMaxTestProbeInterval = 100ms;
-// This much of a round trip may be time in the hosts, which need not be symmetric.
-constexpr Duration kMaxLocalRoundTrip = 5ms;
 // A gateway closes a stream that has been silent for this long.
 constexpr Duration kMaxHeartbeatGap = 10s;
 // The echo carries the acknowledgment of a message, unless it is this late.
@@ -248,8 +246,9 @@ void DesktopSideConnection::send_probe(Timestamp now) {
 }
 
 Timestamp DesktopSideConnection::convert_capture_time(Timestamp time, Timestamp now) const {
-  const Duration route_round_trip = std::max(get_clock().get_min_round_trip() - kMaxLocalRoundTrip, Duration{});
-  return get_earliest_gateway_time(time, now) + (route_round_trip / 2);
+  UnslewedClock& local_clock = get_parameters().local_clock;
+  local_clock.record_slew(now);
+  return get_clock().estimate_gateway_time(local_clock.remove_slew(time));
 }
 
 bool DesktopSideConnection::is_steady(Timestamp now) const {

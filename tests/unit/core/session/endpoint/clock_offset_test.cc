@@ -53,6 +53,50 @@ TEST(ClockOffsetTest, NeverCountsLastingQueueAsPropagation) {
   EXPECT_EQ(sample_path(clock, now, 600ms, 200ms, 200ms), 10ms);
 }
 
+Duration get_estimate_error(const ClockOffset& clock, Timestamp now) {
+  return clock.estimate_gateway_time(now) - now - kOffset;
+}
+
+TEST(ClockOffsetTest, KeepsGatewayTimeWhenOneOfTwoQueuesDrains) {
+  for (const auto& [upstream_delay, downstream_delay] : {std::pair{240ms, 1ms}, {1ms, 240ms}}) {
+    ClockOffset clock(4ms);
+    Timestamp now;
+    sample_path(clock, now, 3s, 1ms, 1ms);
+    sample_path(clock, now, 2s, 120ms, 120ms);
+    ASSERT_GT(clock.get_min_round_trip(), 200ms);
+    sample_path(clock, now, 200ms, upstream_delay, downstream_delay);
+    EXPECT_LT(get_estimate_error(clock, now), 2ms);
+  }
+}
+
+TEST(ClockOffsetTest, EstimatesGatewayTimeAcrossLongerRouteAndClockChange) {
+  for (const Duration change : {-50ms, 50ms}) {
+    ClockOffset clock(4ms);
+    Timestamp now;
+    sample_path(clock, now, 3s, 1ms, 1ms);
+    sample_path(clock, now, 3s, 80ms, 80ms);
+    EXPECT_NEAR(to_milliseconds(get_estimate_error(clock, now)), 0, 3);
+    sample_path(clock, now, 10min, 80ms + change, 80ms - change);
+    EXPECT_NEAR(to_milliseconds(get_estimate_error(clock, now) - change), 0, 3);
+  }
+}
+
+TEST(ClockOffsetTest, KnownBugTakesConstantQueueOfNewConnectionForDistance) {
+  ClockOffset clock(4ms);
+  Timestamp now;
+  sample_path(clock, now, 1s, 150ms, 1ms);
+  // A gateway stops sending a frame 20 ms before its deadline.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_estimate_error(clock, now), 20ms), "get_estimate_error");
+}
+
+TEST(ClockOffsetTest, KnownBugTakesQueuesInBothDirectionsForLongerRoute) {
+  ClockOffset clock(4ms);
+  Timestamp now;
+  sample_path(clock, now, 3s, 10ms, 10ms);
+  const Duration queue_delay = sample_path(clock, now, 3s, 110ms, 110ms) - 10ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(clock.estimate_hidden_delay(), queue_delay), "queue_delay");
+}
+
 TEST(ClockOffsetTest, FollowsRouteChanges) {
   ClockOffset clock;
   Timestamp now;
