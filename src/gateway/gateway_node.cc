@@ -126,6 +126,17 @@ void GatewayNode::poll_directory() {
   ledger_peers_->set_directory_connected(is_connected);
 }
 
+void GatewayNode::log_degradation_change() {
+  const std::optional<DegradationCause> cause =
+      data_plane_->get_core().get_health().find_degradation(get_monotonic_time());
+  if (std::exchange(is_degradation_logged_, cause.has_value()) == cause.has_value()) return;
+  if (cause) {
+    spdlog::warn("the gateway is degraded by {}; its sessions move to healthy gateways", get_enum_name(*cause));
+  } else {
+    spdlog::info("the gateway is no longer degraded");
+  }
+}
+
 void GatewayNode::reload_config(const GatewayConfig& config) {
   policy_service_->reload_key_file(config.key_file);
   if (directory_) {

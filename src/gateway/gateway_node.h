@@ -27,6 +27,7 @@ class GatewayNode final : public ManagedGateway {
   /// Applies the directory's changes. Call it periodically. Performs no I/O. Throws InputError if the gateway must
   /// exit, because it does not share the fleet's archive.
   void poll_directory();
+  void log_degradation_change();
   /// Applies the key file and the static gateway list. Changes nothing if it throws.
   void reload_config(const GatewayConfig& config);
 
@@ -47,6 +48,7 @@ class GatewayNode final : public ManagedGateway {
   GatewayCoreConfig core_config_;
   std::atomic<bool> is_draining_ = false;
   std::atomic<bool> is_stopping_ = false;
+  bool is_degradation_logged_ = false;
   std::mutex snapshot_mutex_;
   Timestamp snapshot_start_time_;
   GatewaySnapshot snapshot_;

@@ -66,6 +66,7 @@ class SignalLoop {
   /// Returns whether SIGTERM or SIGINT arrived within `timeout`.
   bool wait_for_stop_signal(const timespec& timeout) {
     node_.poll_directory();
+    node_.log_degradation_change();
     const int signal_number = sigtimedwait(&signals_, nullptr, &timeout);
     // A reload can block on a file or on DNS.
     if (signal_number == SIGHUP || is_reload_pending_) {

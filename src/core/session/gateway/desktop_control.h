@@ -45,6 +45,7 @@ class DesktopControl final : public SessionEndpoints::Observer {
 
   /// Returns null on a standby.
   [[nodiscard]] VideoFlow* get_flow() const { return flow_.get(); }
+  void record_datagram(const SocketAddress& source, Timestamp now) { health_.record_datagram(source, now); }
   [[nodiscard]] bool has_stalled_stream(Timestamp now) const { return health_.has_stalled_stream(now); }
   [[nodiscard]] bool has_standby() const { return heartbeat_ && heartbeat_->has_standby; }
 

@@ -49,6 +49,7 @@ std::optional<StreamId> GatewaySession::handle_ingest_datagram(const DatagramArr
   PooledBuffer storage = message->empty() ? PooledBuffer{} : context_.pool.copy_bytes(*message);
   const ByteView bytes = storage.get_bytes();
   deliver_desktop_messages(*endpoint, std::move(storage), bytes, now);
+  control_.record_datagram(arrival.route.address, now);
   return endpoint->stream.get_id();
 }
 

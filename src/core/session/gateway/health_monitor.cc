@@ -74,6 +74,14 @@ void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_
   uplink_loss_meter_.add_counts(sample.path.comparison, now);
 }
 
+void HealthMonitor::record_ingest_datagram(const SocketAddress& source, Duration extra_delay, Timestamp now) {
+  if (!ingest_holds_.record_datagram(source, extra_delay, now) || compute_held_fraction(now) < kDegradedStallFraction)
+    return;
+  const std::scoped_lock lock(mutex_);
+  // The gateway's own stalls hold the datagrams too, and have their own cause.
+  if (peak_process_stall_fraction_ < kDegradedStallFraction) record_evidence(DegradationCause::ingest_stalls, now);
+}
+
 double HealthMonitor::update_segment_losses(SampleSourceId source_id, const SegmentLosses& sample, Timestamp now) {
   double max_loss = 0;
   for (std::size_t index = 0; index < sample.size(); ++index) {

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "core/protocol/messages.h"
+#include "core/session/gateway/ingest_hold_meter.h"
 #include "core/session/gateway/uplink_loss_detector.h"
 #include "core/session/gateway/uplink_loss_meter.h"
 
@@ -35,6 +36,9 @@ class HealthMonitor {
  public:
   /// `process_stall_fraction` is the part of the last kHealthWindow in which the gateway did not run.
   void add_sample(const HealthSample& sample, double process_stall_fraction, Timestamp now);
+  /// See IngestHoldMeter::record_datagram.
+  void record_ingest_datagram(const SocketAddress& source, Duration extra_delay, Timestamp now);
+  [[nodiscard]] double compute_held_fraction(Timestamp now) const { return ingest_holds_.compute_held_fraction(now); }
   /// Changes the number of active sessions, or of standbys, that share the probes of a comparison.
   void add_session_count(bool is_active, int count) { (is_active ? active_count_ : standby_count_) += count; }
   /// A gateway without sessions sleeps, and so notices none of its host's stalls.
@@ -82,6 +86,7 @@ class HealthMonitor {
   std::atomic<int> active_count_ = 0;
   std::atomic<int> standby_count_ = 0;
   std::atomic<SampleSourceId> source_count_ = 0;
+  IngestHoldMeter ingest_holds_;
 
   mutable std::mutex mutex_;  // Guards the members below.
   std::optional<Timestamp> sample_time_;

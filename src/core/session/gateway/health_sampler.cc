@@ -87,6 +87,17 @@ void HealthSampler::record_heartbeat(const DesktopHeartbeat& heartbeat, bool has
   heartbeat_span_ += std::min(send_interval, kHealthWindow);
 }
 
+void HealthSampler::record_datagram(const SocketAddress& source, Timestamp now) {
+  Duration extra_delay{};
+  if (heartbeat_ && heartbeat_arrival_time_ == now) {
+    const Timestamp send_time = heartbeat_->desktop_time;
+    const Duration send_interval = send_time - std::exchange(datagram_send_time_, send_time).value_or(send_time);
+    const Duration read_interval = now - std::exchange(datagram_read_time_, now);
+    if (send_interval > 0ns) extra_delay = read_interval - send_interval;
+  }
+  core_.get_health().record_ingest_datagram(source, extra_delay, now);
+}
+
 GatewayHealth HealthSampler::describe_health(Timestamp now) const {
   const HealthMonitor& monitor = core_.get_health();
   GatewayHealth health{.session_count = static_cast<std::uint32_t>(monitor.get_session_count()),

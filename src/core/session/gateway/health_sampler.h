@@ -16,6 +16,8 @@ class HealthSampler {
   ~HealthSampler();
 
   void record_heartbeat(const DesktopHeartbeat& heartbeat, bool has_datagram_path, Timestamp now);
+  /// Call after the messages of a datagram from the desktop have been handled.
+  void record_datagram(const SocketAddress& source, Timestamp now);
   [[nodiscard]] GatewayHealth describe_health(Timestamp now) const;
   /// Returns whether the desktop's stream is silent, or has recently stalled for long enough to lose frames.
   [[nodiscard]] bool has_stalled_stream(Timestamp now) const;
@@ -50,6 +52,9 @@ class HealthSampler {
   Duration heartbeat_span_{};  // Over which the desktop sent them.
   std::optional<DesktopHeartbeat> heartbeat_;
   Timestamp heartbeat_arrival_time_;
+  // Of the newest heartbeat in a datagram. The send time is on the desktop's clock.
+  std::optional<Timestamp> datagram_send_time_;
+  Timestamp datagram_read_time_;
   Timestamp stream_test_end_time_ = Timestamp::min();
   Duration new_stall_duration_{};  // Reported since the last sample.
   StreamId counted_stream_id_ = 0;

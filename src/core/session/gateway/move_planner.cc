@@ -16,6 +16,8 @@ constexpr int kMinLimitedSecondCount = 4;
 constexpr Duration kBalancingInterval = 31s;
 /// Before this part of kHealthWindow has passed since its start, a gateway may not have met any of its host's stalls.
 constexpr double kMinObservedFraction = 0.25;
+/// Under kDegradedStallFraction, and over the 15% that the network of a healthy virtual machine holds back.
+constexpr double kMaxDestinationHeldFraction = 0.2;
 
 }  // namespace
 
@@ -30,8 +32,9 @@ ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uin
                                    : core_.get_start_time();
   const double observed_fraction = std::min(to_seconds(now - start_time) / to_seconds(kHealthWindow), 1.0);
   const double max_stall_fraction = kDegradedStallFraction * 2 / 3 * observed_fraction * observed_fraction;
-  const bool is_healthy =
-      !core_.get_health().is_degraded(now) && core_.get_uplink().get_health().stall_fraction <= max_stall_fraction;
+  const bool is_healthy = !core_.get_health().is_degraded(now) &&
+                          core_.get_uplink().get_health().stall_fraction <= max_stall_fraction &&
+                          core_.get_health().compute_held_fraction(now) <= kMaxDestinationHeldFraction;
   if (!is_healthy && request.cause != MoveCause::drain) return {};
   if (request.cause == MoveCause::gateway_degraded && observed_fraction < kMinObservedFraction) return {};
   if (is_balancing_move(request.cause) && core_.get_health().has_recent_degradation(now)) return {};

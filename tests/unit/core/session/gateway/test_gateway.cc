@@ -67,7 +67,10 @@ void TestEndpoint::send_stream_message(ConnectionHandle connection_handle, ByteV
 void TestEndpoint::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool /*is_tunnelled*/) {
   AeadCipher& cipher = gateway_.connections_[stream_ids_.at(connection_handle)].uplink_cipher;
   const auto header = load_header<ClientHeader>(datagram);
-  if (header.type == DatagramType::ingest) return;  // The stream then carries a desktop's messages unchanged.
+  if (header.type == DatagramType::ingest) {
+    gateway_.route_ingest_datagram(stream_ids_.at(connection_handle), {datagram.begin(), datagram.end()});
+    return;
+  }
   gateway_.send_packet({.stream_id = stream_ids_.at(connection_handle),
                         .is_datagram = true,
                         .bytes = open_datagram(cipher, header.nonce, sizeof(header), datagram)});
@@ -127,6 +130,12 @@ void TestGateway::run_step(Duration duration) {
     Connection& connection = connections_.at(packet.stream_id);
     if (packet.is_to_gateway && connection.is_open_at_gateway) deliver_to_gateway(connection, packet);
     if (!packet.is_to_gateway && connection.is_open_at_endpoint) deliver_to_endpoint(connection, packet);
+  }
+  for (auto& [stream_id, datagram] : std::exchange(desktop_datagrams_, {})) {
+    const Connection& connection = connections_.at(stream_id);
+    if (!connection.is_open_at_endpoint) continue;
+    connection.endpoint->endpoint->handle_datagram(connection.connection_handle,
+                                                   {.bytes = datagram, .arrival_time = now_}, now_);
   }
   for (const StreamId stream_id : closing_stream_ids) {
     Connection& connection = connections_.at(stream_id);

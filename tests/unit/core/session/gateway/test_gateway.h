@@ -106,6 +106,11 @@ class TestGateway final : private GatewayIo {
   /// Sees each packet before its delivery, and returns false to drop it.
   std::function<bool(TestPacket&)> filter_packet = [](TestPacket&) { return true; };
 
+  /// Takes each sealed datagram of a desktop. If it drops them, the stream carries the desktop's messages unchanged.
+  std::function<void(StreamId, ByteVector)> route_ingest_datagram = [](StreamId, const ByteVector&) {};
+
+  std::function<SocketAddress(StreamId)> get_stream_address = [](StreamId) { return SocketAddress{}; };
+
   /// Sees each sealed datagram after its delivery to the gateway.
   std::function<void(ByteView)> observe_datagram = [](ByteView) {};
 
@@ -127,6 +132,10 @@ class TestGateway final : private GatewayIo {
 
   Timestamp send_bursts(std::span<OutgoingBurst> bursts) override;
   void send_stream_message(StreamId stream_id, ByteView message) override;
+  void send_ingest_datagram(StreamId stream_id, const SocketAddress& /*address*/, ByteView datagram) override {
+    desktop_datagrams_.emplace_back(stream_id, ByteVector(datagram.begin(), datagram.end()));
+  }
+  SocketAddress get_peer_address(StreamId stream_id) override { return get_stream_address(stream_id); }
   bool is_stream_writable(StreamId /*stream_id*/) override { return true; }
   void close_stream(StreamId stream_id) override;
 
@@ -145,6 +154,7 @@ class TestGateway final : private GatewayIo {
   std::deque<Connection> connections_;  // By StreamId.
   std::size_t accepted_count_ = 0;
   std::vector<TestPacket> packets_;
+  std::vector<std::pair<StreamId, ByteVector>> desktop_datagrams_;
   std::vector<StreamId> closing_stream_ids_;
   std::deque<TestSession> sessions_;
 };
