@@ -85,6 +85,25 @@ bool is_route_measured(const LostFrame& loss) {
   return false;
 }
 
+/// Returns the shortest round trip that the real network between two hosts has added to the session's frames so far.
+/// Both endpoints are on one host, so a frame crosses that network in each direction.
+Duration measure_host_round_trip(const LostFrame& loss) {
+  if (loss.session.host_index == loss.run.gateways[loss.outcome.gateway].host_index) return {};
+  const LinkHistory& link = loss.run.get_group(loss.session).link;
+  std::optional<Duration> round_trip;
+  for (const OutcomeRow& outcome : std::span(loss.session.outcomes.data(), &loss.outcome)) {
+    const CapturedRow* frame = loss.session.find_frame(outcome.frame_index);
+    const std::span<const SendRow> sends = loss.session.find_sends(outcome.frame_index);
+    if (frame == nullptr || !outcome.is_shown || sends.size() != 1 || sends.front().gateway != loss.outcome.gateway)
+      continue;
+    const Interval transit{frame->capture_time, outcome.time};
+    const Duration gateway_time = sends.front().last_send_time - sends.front().enqueue_time;
+    const Duration sample = transit.get_length() - gateway_time - link.find_delay_range(transit).maximum;
+    round_trip = std::min(round_trip.value_or(sample), sample);
+  }
+  return std::max(round_trip.value_or(0s), Duration{});
+}
+
 /// Returns whether the frame's age beyond the propagation delay was near the deadline.
 bool has_deadline_passed(const LostFrame& loss) {
   const LinkHistory& link = loss.run.get_group(loss.session).link;
@@ -95,8 +114,11 @@ bool has_deadline_passed(const LostFrame& loss) {
       std::max(link.get_settings(loss.frame.capture_time).jitter, link.get_settings(loss.outcome.time).jitter);
   const Duration remaining_time = promise::kFrameDeadline - kDeadlineMargin - (2 * jitter) -
                                   (loss.outcome.time - loss.frame.capture_time - min_delay);
-  if (remaining_time > std::min(2 * max_delay, kMaxClockUncertainty)) return false;
-  return remaining_time <= kMaxMeasuredUncertainty || !is_route_measured(loss);
+  const auto is_within_uncertainty = [&](Duration host_round_trip) {
+    if (remaining_time > std::min((2 * max_delay) + host_round_trip, kMaxClockUncertainty)) return false;
+    return remaining_time <= kMaxMeasuredUncertainty || !is_route_measured(loss);
+  };
+  return is_within_uncertainty({}) || is_within_uncertainty(measure_host_round_trip(loss));
 }
 
 bool has_relay_drop(const LostFrame& loss) {

@@ -167,6 +167,20 @@ TEST(LateFrameTest, FailsLateVerdictThatCountsPropagationDelay) {
   }
 }
 
+TEST(LateFrameTest, CountsShortestRoundTripOfNetworkBetweenHosts) {
+  for (const auto& [host_index, min_age] : {std::pair{0U, 230ms}, {1U, 226ms}}) {
+    for (const Duration age : {min_age - 1ms, min_age}) {
+      SyntheticRun run(SyntheticRun::format_group("a", 1));
+      run.add_row(SessionHostRow{.host_index = host_index});
+      run.add_stream({});
+      run.make_frames_late({5980ms, 6s});
+      for (OutcomeRow& outcome : run.get_rows<OutcomeRow>()) outcome.time += outcome.frame_index == 100 ? 4ms : 15ms;
+      run.get_rows<OutcomeRow>().back().time = 5980ms + age;
+      EXPECT_EQ(run.find_broken_clauses(), age < min_age ? "true_reason" : "");
+    }
+  }
+}
+
 TEST_F(FrameChecksTest, FailsWithoutSendRecords) {
   sends_.clear();
   EXPECT_EQ(run_.find_broken_clauses(), "send_deadline");
