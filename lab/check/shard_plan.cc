@@ -13,8 +13,7 @@ namespace {
 /// Every shard gets all of the other tables.
 using DividedRows = boost::mp11::mp_list<CapturedRow, OutcomeRow, SendRow, WireRow, ArrivalRow, RelayDropRow,
                                          MessageRow, ChannelRow, UplinkRow, ObserverGrantRow>;
-using RoutedRows =
-    boost::mp11::mp_push_back<DividedRows, LedgerRow, RigDelayRow, TunnelUseRow, ConnectionRow, StateRow>;
+using RoutedRows = boost::mp11::mp_push_back<DividedRows, RigDelayRow, TunnelUseRow, ConnectionRow, StateRow>;
 
 constexpr std::size_t kRoutedBatchSize = 128'000;
 
@@ -69,7 +68,7 @@ void ShardPlan::route_tables(const std::filesystem::path& run_directory, const R
       [&]<typename Row>(const Row& /*row*/) { route_table<Row>(run_directory, handle_rows); });
   for (const auto& entry : std::filesystem::directory_iterator(run_directory / kTablesDirectoryName)) {
     const std::string name = entry.path().filename();
-    if (has_table<RoutedRows>(name)) continue;
+    if (has_table<RoutedRows>(name) || name == LedgerRow::kTableName) continue;
     for (const std::string& part_name : list_parts(run_directory, name)) {
       const TableLayout layout{name, read_row_size(run_directory, name, part_name)};
       read_parts(run_directory, layout, part_name, [&](ByteView rows) {
@@ -77,6 +76,10 @@ void ShardPlan::route_tables(const std::filesystem::path& run_directory, const R
       });
     }
   }
+}
+
+void ShardPlan::route_ledger(const std::filesystem::path& run_directory, const RowHandler& handle_rows) const {
+  route_table<LedgerRow>(run_directory, handle_rows);
 }
 
 template <typename Row>

@@ -29,8 +29,10 @@ class ShardPlan {
   ShardPlan(const Scenario& scenario, std::size_t shard_count, std::span<const SendCount> counts);
 
   [[nodiscard]] std::vector<SessionScope> list_session_scopes(std::size_t shard_index) const;
-  /// Passes each row of `run_directory` to the shards that need it.
+  /// Passes each row of `run_directory` to the shards that need it, apart from those of the `ledger` table.
   void route_tables(const std::filesystem::path& run_directory, const RowHandler& handle_rows) const;
+  /// The same for the `ledger` table, which may be written while route_tables runs.
+  void route_ledger(const std::filesystem::path& run_directory, const RowHandler& handle_rows) const;
 
  private:
   template <typename Row>

@@ -11,6 +11,7 @@
 #include "lab/check/stored_analysis.h"
 #include "lab/direct/arrival_log.h"
 #include "lab/runner/address_plan.h"
+#include "lab/runner/file_transfer.h"
 #include "lab/runner/host_connection.h"
 #include "platform/io/address.h"
 
@@ -63,13 +64,15 @@ class ShardMesh {
   /// Returns this host's index among the live ones, which is that of its shard if it has one.
   [[nodiscard]] std::size_t get_rank() const { return rank_; }
 
+  /// `write_ledger` runs meanwhile, and its table goes last.
   void transfer_tables(const ShardPlan& plan, const std::filesystem::path& run_directory,
-                       const std::filesystem::path& shard_directory) {
+                       const std::filesystem::path& shard_directory, const std::function<void()>& write_ledger) {
+    const auto send_rows = [&](std::size_t index, TableLayout layout, const std::string& part_name, ByteView rows) {
+      outputs_[index].send_message(RowBatch{std::string(layout.name), part_name, layout.row_size, rows});
+    };
     std::vector<std::function<void()>> tasks{[&] {
-      plan.route_tables(
-          run_directory, [&](std::size_t index, TableLayout layout, const std::string& part_name, ByteView rows) {
-            outputs_[index].send_message(RowBatch{std::string(layout.name), part_name, layout.row_size, rows});
-          });
+      run_in_parallel({write_ledger, [&] { plan.route_tables(run_directory, send_rows); }});
+      plan.route_ledger(run_directory, send_rows);
       for (HostChannel& output : outputs_) output.send_message(RowBatch{});
     }};
     for (HostChannel& input : inputs_) {
@@ -120,7 +123,7 @@ CheckMode choose_check_mode(HostGroup& hosts, const RunOptions& options, const S
 
 void run_divided_check(HostGroup& hosts, const RunOptions& options, const Scenario& scenario,
                        const std::filesystem::path& run_directory, const ClusterKey& key, PortAllocator& ports,
-                       bool is_tapped) {
+                       bool is_tapped, const std::function<void()>& write_ledger) {
   const std::vector<std::size_t> live_hosts = hosts.list_live_hosts();
   const std::size_t shard_count = std::min<std::size_t>(live_hosts.size(), scenario.cluster.gateway_count);
   std::vector<SendCount> counts;
@@ -135,15 +138,17 @@ void run_divided_check(HostGroup& hosts, const RunOptions& options, const Scenar
   };
   ShardMesh mesh(hosts, options, live_hosts, shard_count, key, ports);
   fmt::print(stderr, "Sending the records to the hosts that check them\n");
-  mesh.transfer_tables(plan, run_directory, shard_directory);
-  if (mesh.get_rank() < shard_count) {
+  mesh.transfer_tables(plan, run_directory, shard_directory, write_ledger);
+  const auto check_shard = [&] {
+    if (mesh.get_rank() >= shard_count) return;
     fmt::print(stderr, "Checking this host's gateways and their sessions\n");
     if (is_tapped) record_host_network_losses(shard_directory);
     const RunAnalysis analysis = analyze_run(RunRecords(
         run_directory, {mesh.get_rank(), shard_count, shard_directory, plan.list_session_scopes(mesh.get_rank()),
                         std::bind_front(&ShardMesh::exchange_bytes, &mesh)}));
     if (hosts.is_first_host()) store_analysis(run_directory, analysis);
-  }
+  };
+  run_in_parallel({check_shard, [&] { gather_run_files(hosts, run_directory, CheckMode::divided); }});
   hosts.wait_for_hosts();  // Closing a connection could discard what its shard has not read.
 }
 

@@ -12,9 +12,10 @@ namespace vuora {
                                           const std::filesystem::path& run_directory);
 
 /// Sends this host's records to the hosts that have gateways. Each of those checks its own gateways and their sessions,
-/// and the first stores the merged results. Every host calls it.
+/// and the first stores the merged results and gathers the other files. Every host calls it. `write_ledger` writes the
+/// `ledger` table during the transfer, and may use `hosts`.
 void run_divided_check(HostGroup& hosts, const RunOptions& options, const Scenario& scenario,
                        const std::filesystem::path& run_directory, const ClusterKey& key, PortAllocator& ports,
-                       bool is_tapped);
+                       bool is_tapped, const std::function<void()>& write_ledger);
 
 }  // namespace vuora

@@ -20,8 +20,8 @@ std::vector<std::filesystem::path> list_data_directories(const std::filesystem::
   return directories;
 }
 
-void write_ledger_table(HostGroup& hosts, const std::filesystem::path& run_directory, std::uint32_t gateway_count,
-                        const std::string& archive) {
+std::vector<LedgerEntry> read_ledger_entries(const std::filesystem::path& run_directory, std::uint32_t gateway_count,
+                                             const std::string& archive) {
   std::vector<std::filesystem::path> directories = list_data_directories(run_directory, gateway_count);
   std::erase_if(directories, [](const std::filesystem::path& directory) { return !exists(directory); });
   LedgerContents contents = read_stopped_ledgers({.data_directories = directories});
@@ -32,6 +32,12 @@ void write_ledger_table(HostGroup& hosts, const std::filesystem::path& run_direc
   for (const auto& [key, history] : contents) {
     for (const auto& [minute, entry] : history.get_entries()) entries.push_back(entry);
   }
+  return entries;
+}
+
+void write_ledger_table(HostGroup& hosts, const std::filesystem::path& run_directory,
+                        const std::vector<LedgerEntry>& entries) {
+  LedgerContents contents;
   for (const std::vector<LedgerEntry>& host_entries : hosts.gather_values(entries)) {
     for (const LedgerEntry& entry : host_entries) contents[entry.get_key()].add_entry(entry);
   }

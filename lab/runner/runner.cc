@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <future>
 #include <iostream>
 
 #include "core/base/error.h"
@@ -106,8 +107,12 @@ class Run {
     const HostClockOffset start_offset = hosts_.measure_clock_offset();
     hosts_.wait_for_hosts();
     apply_events(hosts_.exchange_values(get_monotonic_time() + kStartDelay).front() + start_offset.offset);
-    stop_nodes();
-    collect_results(start_offset);
+    const HostClockOffset end_offset = stop_gateways();
+    std::future<std::vector<LedgerEntry>> ledger_entries =
+        std::async(std::launch::async, read_ledger_entries, directory_, scenario_.cluster.gateway_count,
+                   get_host_count() == 1 || !services_.empty() ? service_addresses_.archive : "");
+    stop_rig();
+    collect_results(start_offset, end_offset, std::move(ledger_entries));
   }
 
  private:
@@ -261,27 +266,37 @@ class Run {
     }
   }
 
-  /// The order lets every ledger record close, and lets the rig count every datagram.
-  void stop_nodes() {
+  /// The sessions end first, so that every ledger record closes. Returns this host's clock offset, which is measured
+  /// while the gateways upload their ledgers.
+  HostClockOffset stop_gateways() {
     fmt::print(stderr, "Stopping the nodes\n");
     for (const ProcessRole role : {ProcessRole::desktop, ProcessRole::client}) {
       wait_for_nodes(role, [this](NodeId id) { return fs::exists(get_node_path(directory_, id, kDoneFileExtension)); });
     }
     hosts_.wait_for_hosts();
     if (get_host_count() > 1) fmt::print(stderr, "Stopping the gateways\n");
-    stop_nodes(ProcessRole::gateway);
-    hosts_.wait_for_hosts();
-    for (const ProcessRole role : {ProcessRole::relay, ProcessRole::desktop, ProcessRole::client}) stop_nodes(role);
-    if (tap_) tap_->stop_recording();
-    tap_.reset();
+    for (const NodeId id : nodes_.get_running_nodes(ProcessRole::gateway)) {
+      for (const int signal_number : {SIGTERM, SIGINT}) nodes_.stop_node(id, signal_number);  // Two skip the drain.
+    }
+    const HostClockOffset offset = hosts_.measure_clock_offset();
+    wait_for_exits(ProcessRole::gateway);
     cleanup_.reset();
+    hosts_.wait_for_hosts();
+    fmt::print(stderr, "Reading the ledger and the records\n");
+    return offset;
   }
 
-  void stop_nodes(ProcessRole role) {
-    for (const NodeId id : nodes_.get_running_nodes(role)) {
-      nodes_.stop_node(id, SIGTERM);
-      if (role == ProcessRole::gateway) nodes_.stop_node(id, SIGINT);  // A second signal skips the drain.
+  /// Call after every host's gateways have stopped, so that the rig counts every datagram.
+  void stop_rig() {
+    for (const ProcessRole role : {ProcessRole::relay, ProcessRole::desktop, ProcessRole::client}) {
+      for (const NodeId id : nodes_.get_running_nodes(role)) nodes_.stop_node(id, SIGTERM);
+      wait_for_exits(role);
     }
+    if (tap_) tap_->stop_recording();
+    tap_.reset();
+  }
+
+  void wait_for_exits(ProcessRole role) {
     wait_for_nodes(role, [](NodeId /*id*/) { return false; });
   }
 
@@ -301,18 +316,22 @@ class Run {
     }
   }
 
-  void collect_results(HostClockOffset start_offset) {
-    const std::vector<HostClockOffset> start_offsets = hosts_.exchange_values(start_offset);
-    const std::vector<HostClockOffset> end_offsets = hosts_.exchange_values(hosts_.measure_clock_offset());
-    fmt::print(stderr, "Reading the ledger and the records\n");
-    write_ledger_table(hosts_, directory_, scenario_.cluster.gateway_count,
-                       get_host_count() == 1 || !services_.empty() ? service_addresses_.archive : "");
-    services_.clear();
+  void collect_results(HostClockOffset start_offset, HostClockOffset end_offset,
+                       std::future<std::vector<LedgerEntry>> ledger_entries) {
+    const std::vector<HostClockOffset> start_offsets = hosts_.gather_values(start_offset);
+    const std::vector<HostClockOffset> end_offsets = hosts_.gather_values(end_offset);
+    const auto write_ledger = [&] {
+      write_ledger_table(hosts_, directory_, ledger_entries.get());
+      services_.clear();
+    };
     const CheckMode mode = choose_check_mode(hosts_, options_, scenario_, directory_);
-    if (mode == CheckMode::divided)
-      run_divided_check(hosts_, options_, scenario_, directory_, key_, ports_, plan_.run.is_tapped);
-    if (get_host_count() > 1) fmt::print(stderr, "Gathering the tables and logs on host 0\n");
-    gather_run_files(hosts_, directory_, mode);
+    if (mode == CheckMode::divided) {
+      run_divided_check(hosts_, options_, scenario_, directory_, key_, ports_, plan_.run.is_tapped, write_ledger);
+    } else {
+      write_ledger();
+      if (get_host_count() > 1) fmt::print(stderr, "Gathering the tables and logs on host 0\n");
+      gather_run_files(hosts_, directory_, mode);
+    }
     if (!hosts_.is_first_host()) return;
     if (get_host_count() > 1) report_clock_error(directory_, start_offsets, end_offsets);
     if (plan_.run.is_tapped && mode == CheckMode::gathered) record_host_network_losses(directory_);

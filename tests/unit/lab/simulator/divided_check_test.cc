@@ -34,9 +34,11 @@ RunAnalysis analyze_in_shards(const std::filesystem::path& run_directory, std::s
   const TemporaryDirectory directory;
   const Scenario scenario = load_run_scenario(run_directory);
   const ShardPlan plan(scenario, shard_count, count_sends(run_directory, scenario));
-  plan.route_tables(run_directory, [&](std::size_t index, TableLayout layout, const std::string& part, ByteView rows) {
+  const auto append_rows = [&](std::size_t index, TableLayout layout, const std::string& part, ByteView rows) {
     append_part_rows(directory.get_path() / std::to_string(index), layout, part, rows);
-  });
+  };
+  plan.route_tables(run_directory, append_rows);
+  plan.route_ledger(run_directory, append_rows);
   std::vector<ByteVector> messages(shard_count);
   std::barrier barrier(static_cast<std::ptrdiff_t>(shard_count));
   std::vector<RunAnalysis> analyses(shard_count);
