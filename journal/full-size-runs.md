@@ -8,6 +8,8 @@
 3. The full size again, with 6 cores for each VM, 22 peers for each host and a host for the services: how much of the first runs' failure was the rig's?
 4. A tenth again, on 25 VMs: does our own load, or the size or the idle policy of a VM, cause the stolen time? Which clauses fail on hosts that have their time?
 5. The full size a third time: what remains once those are fixed?
+6. A tenth of Network, on 25 VMs: does detecting short holds help users, or only move more sessions? Why are gateways left that `check` finds healthy?
+7. The full size a fourth time, three runs of each layout: what holds in the release, and what does a lone gateway cost on the same VMs?
 
 The VMs are shared AMD EPYC machines with an MTU of 60,000. Every figure is one run. **No full-size run has passed.**
 [The third runs](full-size-runs-3.md) answer the last two questions, and a tenth of Bytes passed there.
