@@ -275,8 +275,10 @@ bool PeakRateController::needs_rise_test(const DelayEstimator& delays, const Bud
   if (get_rate() / unproven_gain_ >= std::min(highest_rate_ * kRegainedFraction, kMaxRiseTestRate)) return false;
   if (rise_tester_.is_testing()) return true;
   const bool is_light = budget.delivery_rate * 4 < get_rate();
-  const bool is_rise_hidden = is_light ? delays.get_jitter() > kMinLightHidingJitter && get_rate() * 2 < highest_rate_
-                                       : delays.get_timing_error() > kMaxConfirmingError;
+  // A token bucket passes a heavy flow's frames undelayed at any higher rate, so it hides a rise as jitter does.
+  const bool is_rise_hidden = is_light
+                                  ? delays.get_jitter() > kMinLightHidingJitter && get_rate() * 2 < highest_rate_
+                                  : delays.get_timing_error() > kMaxConfirmingError || filter_.are_trains_undelayed();
   return is_rise_hidden && delays.get_jitter() < kMaxTargetJitter && !has_other_flows(delays);
 }
 

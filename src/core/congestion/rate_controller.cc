@@ -80,7 +80,9 @@ ProbeRequest RateController::activate_path(const PathEstimate& carried, Timestam
 
 ProbeRequest RateController::handle_report(const DeliveryReport& report, Timestamp now) {
   const WireRate previous_peak_rate = peak_.get_rate();
-  delays_.add_report(report, peak_.get_drain_rate(), now);
+  // After a fall, the flow keeps trying higher rates. The queue of a failed trial is its own.
+  const double trial_gain = has_capacity_fallen_ ? decision_.unproven_gain : 1;
+  delays_.add_report(report, std::min(peak_.get_drain_rate(), previous_peak_rate / trial_gain), now);
   decision_.has_longer_route = delays_.has_longer_route();
   if (!is_active_) return {};
   peak_.add_report(report, delays_, now);

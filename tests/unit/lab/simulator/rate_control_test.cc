@@ -98,5 +98,21 @@ TEST(RateControlTest, EvenFramesRegainTheLinkAfterADipThroughJitter) {
   }
 }
 
+// In the dip, the flow tries higher rates. The queue of such a trial must not count as another flow's.
+TEST(RateControlTest, EvenFramesRegainTheLinkAfterALongDipBehindABucket) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path trace_path = directory.get_path() / "even.csv";
+  write_text_file(trace_path, "timestamp_us,size_bytes,keyframe\n0,52000,0\n16667,52000,0\n33333,52000,0\n");
+  const SimulatedRun run(
+      fmt::format("duration_s = 24\nwarmup_s = 15\n[[groups]]\nname = 'users'\nsession_count = 6\ntrace = '{}'\n"
+                  "link = {{ capacity_mbps = 20, delay_ms = 20, jitter_ms = 1, shaper_burst_kb = 4 }}\n"
+                  "[[events]]\nat_s = 5\naction = 'set_link'\ngroup = 'users'\ncapacity_mbps = 4\n"
+                  "[[events]]\nat_s = 15\naction = 'set_link'\ngroup = 'users'\ncapacity_mbps = 20\n",
+                  trace_path.string()));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  const auto summary = nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
+  EXPECT_GE(summary["picture"][0]["shown_mbps"].get<double>(), 11);
+}
+
 }  // namespace
 }  // namespace vuora
