@@ -6,6 +6,7 @@ Desktops reach the gateway over a direct link. Clients reach it through a router
 import contextlib
 import os
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -87,6 +88,12 @@ def create_loopback(stack: contextlib.ExitStack) -> Network:
     return Network(namespace, namespace)
 
 
+def print_errors(log_path: Path) -> None:
+    """Copy a gateway's log to standard error without the audit events, which ignore `--log-level`."""
+    with log_path.open() as log:
+        sys.stderr.writelines(line for line in log if '"message":"audit"' not in line)
+
+
 def measure_gateway(scenario: dict[str, Any], protocol: str, *gateway_options: str, offload: bool = True) -> Figures:
     """Run `scenario` once. Its `uplink_mbps`, if it has one, is the rate of the bottleneck."""
     uplink_mbps = scenario["cluster"].get("uplink_mbps")
@@ -106,7 +113,10 @@ def measure_gateway(scenario: dict[str, Any], protocol: str, *gateway_options: s
 
         command = product_command if protocol == "vuora" else [*peer_command, "gateway"]
         command = ["ip", "netns", "exec", network.gateway_namespace, *command, *gateway_options]
-        gateway = stack.enter_context(subprocess.Popen(command, cwd=directory))
+        log_path = directory / "gateway.log"
+        stack.callback(print_errors, log_path)
+        log = stack.enter_context(log_path.open("w"))
+        gateway = stack.enter_context(subprocess.Popen(command, cwd=directory, stderr=log))
         stack.callback(gateway.terminate)
         time.sleep(GATEWAY_START_S)
         command = ["ip", "netns", "exec", network.load_namespace, *peer_command, "load"]

@@ -146,7 +146,8 @@ COMMAND_SECTIONS = {
     "rerouting": "benchmarks/rerouting.py --command run --run-count $RUN_COUNT",
     "fleet_simulated": "benchmarks/fleet_simulations.py",
     "floor_simulated": "benchmarks/floor.py --command 'simulate --threads 8'",
-    "floor": "benchmarks/floor.py --command run --run-count $RUN_COUNT",
+    # With 1,000 agents, the rig is late on 32 cores.
+    "floor": "benchmarks/floor.py --command run --agent-count 400 --run-count $RUN_COUNT",
     "commands": "scripts/setup --no-build test && benchmarks/command_times.py --run-count $RUN_COUNT",
     "gateway_cost": "for run in $(seq $RUN_COUNT); do benchmarks/gateway_cost.py; done",
     "cpu_shortage": "for run in $(seq $RUN_COUNT); do benchmarks/cpu_shortage.py; done",
@@ -196,19 +197,19 @@ def run_access_links(run_count: int, directory: Path) -> None:
     subprocess.run([sys.executable, "benchmarks/access_links.py", "--peer-run", *directories], check=False)
 
 
-def define_baseline_cases(cases: Cases, program: Path) -> Cases:
-    """Return a copy that runs `program` of each case that is one scenario run."""
+def define_baseline_cases(cases: Cases, programs: list[Path]) -> Cases:
+    """Return a copy for each of `programs` of each case that is one scenario run."""
     return {
-        f"{name}, baseline": partial(case, program=program)
+        f"{name}, {program}": partial(case, program=program)
+        for program in programs
         for name, case in cases.items()
         if isinstance(case, partial) and case.func is measure_scenario
     }
 
 
-def run_section(section: str, run_count: int, directory: Path, baseline: Path | None) -> None:
+def run_section(section: str, run_count: int, directory: Path, baselines: list[Path]) -> None:
     if cases := TIMED_SECTIONS.get(section):
-        if baseline:
-            cases = cases | define_baseline_cases(cases, baseline)
+        cases = cases | define_baseline_cases(cases, baselines)
         rounds = [{name: measure_with_steal_time(case) for name, case in cases.items()} for _ in range(run_count)]
         for name in cases:
             print_case(f"{section}: {name}", [results[name] for results in rounds])
@@ -228,7 +229,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="scripts/benchmark", description=__doc__)
     parser.add_argument("sections", nargs="*", default=sections, metavar="SECTION", help=", ".join(sections))
     parser.add_argument("--run-count", type=int, default=3, choices=range(1, 11))
-    parser.add_argument("--baseline", type=Path, help="another build of vuora, which runs each scenario alternately")
+    parser.add_argument(
+        "--baseline",
+        type=Path,
+        action="append",
+        default=[],
+        help="another build of vuora, which runs each scenario alternately; may be repeated",
+    )
     arguments = parser.parse_args()
     if unknown_sections := [section for section in arguments.sections if section not in sections]:
         parser.error(f"unknown SECTION {', '.join(unknown_sections)}; choose from {', '.join(sections)}")
