@@ -119,3 +119,28 @@ packets, with no finding.
 The lab's clients do not speak QUIC, so these runs have no `vuora check`. In a simulator that was patched to give every client
 the 40 bytes and the empty datagrams, 2 of 1,000 ordinary seeds and 9 of 1,000 difficult ones failed, against 2 and 4 without. All 20,000
 difficult seeds fail at 0.7% without it. The clauses were `pacing_rate`, `picture_age`, `fair_share` and `no_starvation`.
+
+## The slow return after a capacity step
+
+A trace of the controller's state in `steps_25`, every 250 ms, showed two causes. Neither belongs to WebTransport.
+
+- **Browser.** In the dip, the flow keeps trying up to 1.2 times its proven rate. `DelayEstimator` modelled the flow's own queue at that trial
+  rate, so the queue of a failed trial counted as another flow's. A native client's exact timestamps correct the rate first. A page's are
+  0.3 to 2 ms off, so the share limit fell to 3.6 Mbps, and any share limit prevents rise tests. After a fall, the model now drains at the proven rate.
+- **Native client.** `tbf` has a bucket, which passes the frames undelayed at any higher rate. Only a timing error counted as hiding a rise, so no
+  test started, and the rate grew by a third a second. Undelayed trains now count too.
+
+The simulator shows both once the link has `shaper_burst_kb`. Its dips had none, which is why they were missed.
+
+| Case | Before | The first change | Both |
+| --- | --- | --- | --- |
+| Chromium on a busy machine: time to regain the rate, s | 9.5, 11.6 | 2.4, 2.8, 5.2 | |
+| The same: Mbps | 8.2, 9.3 | 10.3-11.9 | |
+| Simulated `steps_25` with a 4 KB bucket, Mbps in the 9 s after the dip: no jitter | 14.1 | 14.1 | 15.8 |
+| The same with 1 ms; 2 ms of jitter | 7.8; 7.9 | 14.5; 14.3 | 14.5; 14.3 |
+| 450 random dips of one session: mean Mbps; failures | 6.90; 43 | 7.26; 42 | 7.31; 38 |
+| 150 of four sessions on one link | 8.96; 40 | 9.27; 38 | 9.25; 39 |
+| 150 with a bucket and at most 0.1 ms of jitter: mean Mbps; median p99, ms | | 6.96; 32.6 | 7.43; 33.7 |
+
+The random dips fall to 1.5 to 8 Mbps, and their failures are `pacing_rate` and `picture_age`. Of the first 1,500 ordinary and 3,000 difficult
+seeds of the gate, the same 3 and 12 fail before and after.
