@@ -5,7 +5,8 @@
 namespace vuora {
 namespace {
 
-/// While the workers lack CPU time, virtual time advances at most these quanta from the arrival of unread input.
+/// While the workers lack CPU time or the uplink is overloaded, virtual time advances at most these quanta from the
+/// arrival of unread input. Otherwise a flow whose frame has been read would take the others' service.
 constexpr double kMaxUnreadInputLead = 1;
 
 /// How far the smallest frame may overdraw the uplink pacer. The overdraft gives priority across shards without waking
@@ -26,7 +27,8 @@ void FlowScheduler::synchronize_uplink(Timestamp scheduled_time, Timestamp now) 
     head.head_tag = std::min(head.head_tag, accounts_.get_bulk_key());
     head.has_ready_flow |= std::min(accounts_.get_priority_key(), accounts_.get_bulk_key()) != kNoTag;
   }
-  if (input_delay_ > 0ns && uplink_.is_batching() && uplink_.get_kind() == SchedulerKind::fair) {
+  if (input_delay_ > 0ns && (uplink_.is_batching() || uplink_.is_overloaded()) &&
+      uplink_.get_kind() == SchedulerKind::fair) {
     head.max_tag = ranking_.get_past_time(input_delay_) + (kMaxUnreadInputLead * permit_.quantum);
   }
   const ShardReport report{.sent = std::exchange(batch_size_, {}),
