@@ -553,8 +553,12 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (final_losses_) return final_losses_->find_reason(index).value_or(end_.value().interruption_reason);
     // A primary that has lost its desktop never had the session's last frames.
     const bool is_interrupted = primary_ == nullptr || (end_ && !primary_->is_desktop_attached());
-    return is_interrupted ? end_.value_or(SessionEnd{}).interruption_reason
-                          : find_carrier(index)->explain_missing_frame(index, now);
+    if (is_interrupted) return end_.value_or(SessionEnd{}).interruption_reason;
+    const bool awaits_key_share = std::ranges::any_of(unopened_frames_, [&](const PooledBuffer& body) {
+      const auto descriptor = Decoder(body.get_bytes()).decode_value<FrameDescriptor>();
+      return descriptor && descriptor->index == index;
+    });
+    return awaits_key_share ? LossReason::late : find_carrier(index)->explain_missing_frame(index, now);
   }
 
   [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex index) const override {

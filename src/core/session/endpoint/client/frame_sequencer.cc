@@ -10,7 +10,7 @@ namespace {
 
 // 4 ms covers the error of the clock offset, and the time from the caller's clock reading to the frame's callback.
 constexpr Duration kMaxShownAge = kFrameDeadline - 4ms;
-// Eight times the frames of one deadline at 60 fps.
+// For each monitor: eight times its frames of one deadline at 60 fps.
 constexpr std::size_t kMaxWaitingFrameCount = 128;
 // A long run of lost frames is reported over several calls, so that it cannot block the caller's event loop.
 constexpr std::size_t kMaxOutcomesPerCall = 4'096;
@@ -161,7 +161,7 @@ bool FrameSequencer::emit_next_outcome(Timestamp now) {
     return true;
   }
   std::optional<LossReason> reason = notices_.find_reason(next_index_);
-  const bool can_wait = next_index_ >= settled_end_index_ && frames_.size() <= kMaxWaitingFrameCount;
+  const bool can_wait = next_index_ >= settled_end_index_ && frames_.size() <= kMaxWaitingFrameCount * monitors_.size();
   if (can_wait && !reason) return false;
   if (can_wait && reason == LossReason::late) {
     if (!reordering_deadline_) reordering_deadline_ = observer_.get_reordering_deadline(next_index_);

@@ -63,6 +63,16 @@ TEST_F(FrameSequencerTest, DefersLateNoticeUntilReorderingDeadline) {
   EXPECT_EQ(sequencer_.get_next_timeout(), kNever);
 }
 
+TEST_F(FrameSequencerTest, WaitsLongerForANoticeWithSeveralMonitors) {
+  sequencer_.add_monitors(2);
+  for (FrameIndex index = 1; index < 200; ++index) add_frame(index, 0);
+  ASSERT_THAT(outcomes_, IsEmpty());
+
+  sequencer_.add_notice({0, 1, LossReason::shed}, now_);
+  ASSERT_EQ(outcomes_.size(), 200);
+  EXPECT_EQ(outcomes_[0], "shed");
+}
+
 TEST_F(FrameSequencerTest, DecodesLateFrameSoThatItsDependentIsShown) {
   add_frame(0, 0, 250ms);
   add_frame(1, 1, 240ms);
