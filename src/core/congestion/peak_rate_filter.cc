@@ -271,12 +271,17 @@ void PeakRateFilter::add_evidence(WireRate rate, const Segment& segment) {
     evidence_ = {.rate = rate, .is_increase = is_increase};
   is_exact_ = evidence_.segment_count > 0 && evidence_.duration + duration >= kSegmentDuration / 4 &&
               rate < evidence_.rate * kExactRateRatio && evidence_.rate < rate * kExactRateRatio;
-  evidence_.rate = is_increase ? std::min(evidence_.rate, rate) : std::max(evidence_.rate, rate);
+  evidence_.max_arrival_rate = std::max(evidence_.max_arrival_rate, segment.size / duration);
+  evidence_.min_bound = std::min(evidence_.min_bound, rate);
+  // The weak bound of a short frame does not limit a fall that its own arrival rate confirms.
+  evidence_.rate = is_increase ? evidence_.min_bound : std::max(evidence_.max_arrival_rate, evidence_.min_bound);
   evidence_.duration += duration;
   evidence_.size = segment.size;
   evidence_.send_time = previous_->send_time;
   if (++evidence_.segment_count >= (evidence_.duration >= kEvidenceDuration ? 2 : kEvidenceSegmentCount)) {
-    set_rate(std::exchange(evidence_, {}).rate);
+    // set_rate may have moved the estimate past the evidence since its first segment.
+    const WireRate new_rate = std::exchange(evidence_, {}).rate;
+    set_rate(is_increase ? std::max(rate_, new_rate) : std::min(rate_, new_rate));
   }
 }
 

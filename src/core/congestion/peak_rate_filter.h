@@ -62,7 +62,9 @@ class PeakRateFilter {
   struct Evidence {
     int segment_count = 0;
     Duration duration{};
-    WireRate rate;  // The nearest to the estimate.
+    WireRate rate;                      // The nearest to the estimate that all of the segments permit.
+    WireRate max_arrival_rate;          // This and the next are those of a fall.
+    WireRate min_bound = kMaxCapacity;  // The lowest upper bound of the rate.
     bool is_increase = false;
     WireBytes size;  // This and the next describe the latest segment.
     Timestamp send_time;

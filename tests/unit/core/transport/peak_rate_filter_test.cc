@@ -16,8 +16,9 @@ class PeakRateFilterTest : public testing::Test {
   /// The datagram leaves `interval` after the previous one, and arrives no sooner than `stall_end_time_`.
   void send_datagram(WireBytes size, Duration interval, bool ends_train = false) {
     now_ += interval;
-    bucket_empty_time_ = std::max(bucket_empty_time_, now_ - kBucketSize / kLinkRate) + size / kLinkRate;
-    const DeliverySample sample{.size = size,
+    bucket_empty_time_ = std::max(bucket_empty_time_, now_ - kBucketSize / link_rate_) + size / link_rate_;
+    const DeliverySample sample{.train_id = train_id_,
+                                .size = size,
                                 .burst_size = size,
                                 .first_send_time = now_,
                                 .send_time = now_,
@@ -29,6 +30,8 @@ class PeakRateFilterTest : public testing::Test {
     filter_.add_report(report, delays_);
   }
 
+  WireRate link_rate_ = kLinkRate;
+  std::uint32_t train_id_ = 0;
   Timestamp now_{1s};
   Timestamp bucket_empty_time_;
   Timestamp stall_end_time_;
@@ -62,6 +65,32 @@ TEST_F(PeakRateFilterTest, DelayOfAStallProvesNoEmptyBucket) {
     for (int index = 0; index < 3; ++index) send_datagram({1'400}, 2400us, index == 2);
     EXPECT_LT(filter_.get_rate() / kLinkRate, 1.05) << datagram_count;
   }
+}
+
+/// The estimate is three times the link's rate.
+class PeakRateFallTest : public PeakRateFilterTest {
+ protected:
+  PeakRateFallTest() {
+    filter_.set_rate(kLinkRate * 3);
+    send_datagram({100}, 0ms, true);
+  }
+
+  void send_train(int datagram_count, Duration interval) {
+    ++train_id_;
+    for (int index = 0; index < datagram_count; ++index) {
+      send_datagram({1'400}, index == 0 ? 100ms : interval, index == datagram_count - 1);
+    }
+  }
+};
+
+TEST_F(PeakRateFallTest, EvidenceOfAFallNeverRaisesTheRate) {
+  send_train(7, 1ms);
+  send_train(7, 1ms);
+  ASSERT_TRUE(filter_.is_fall_pending());
+  filter_.set_rate(kLinkRate / 2);
+  link_rate_ = kLinkRate / 4;
+  send_train(5, 1ms);
+  EXPECT_LE(filter_.get_rate(), kLinkRate / 2);
 }
 
 }  // namespace
