@@ -5,6 +5,7 @@
 
 #include "core/congestion/delivery_report.h"
 #include "core/congestion/estimator_kind.h"
+#include "core/protocol/heartbeat.h"
 #include "core/protocol/rate_messages.h"
 
 namespace vuora {
@@ -55,6 +56,8 @@ class CongestionController {
   virtual void handle_failed_recovery(WireRate /*uplink_share*/, Timestamp /*now*/) {}
   /// Sets the rate of the gateway's own uplink. Call before activate_path.
   virtual void set_uplink_rate(WireRate /*rate*/) {}
+  /// Sets the downstream queue that a client of the same network has recently reported, if any.
+  virtual void set_network_queue(const std::optional<QueueReport>& /*report*/) {}
   /// Undoes the latest cuts, whose cause was not the access link's congestion.
   virtual void forget_congestion() {}
 

@@ -154,7 +154,7 @@ void PeakRateController::add_report(const DeliveryReport& report, const DelayEst
 }
 
 WireBytes PeakRateController::continue_probing(const DeliveryReport& report, const DelayEstimator& delays,
-                                               const BudgetStatus& /*budget*/) {
+                                               bool is_last_train) {
   if (first_train_size_ > WireBytes{}) return std::exchange(first_train_size_, {});
   if (is_shaped()) {
     // The losses of the train must not cut the share limit.
@@ -166,7 +166,8 @@ WireBytes PeakRateController::continue_probing(const DeliveryReport& report, con
   const WireBytes train_size = prober_.finish_train(delays);
   const Duration remaining_time = probing_deadline_ - report_time_ - delays.get_min_round_trip();
   const WireRate saturated_rate = shaper_.get_saturated_rate();
-  if (train_size > WireBytes{} && remaining_time > 0ns && saturated_rate == WireRate{}) return train_size;
+  if (train_size > WireBytes{} && remaining_time > 0ns && saturated_rate == WireRate{} && !is_last_train)
+    return train_size;
   const WireRate rate = saturated_rate > WireRate{}
                             ? std::clamp(prober_.get_proven_rate(), saturated_rate, saturated_rate * kMeasuredRiseRatio)
                             : prober_.get_proven_rate();

@@ -52,7 +52,7 @@ class PeakRateController {
   void add_report(const DeliveryReport& report, const DelayEstimator& delays, Timestamp now);
   /// Call after add_report while is_probing. Returns the size of the next train, or 0.
   [[nodiscard]] WireBytes continue_probing(const DeliveryReport& report, const DelayEstimator& delays,
-                                           const BudgetStatus& budget);
+                                           bool is_last_train);
   /// Call after add_report otherwise. `interval` is the time since the previous report.
   void grow_rate(const DelayEstimator& delays, const BudgetStatus& budget, const RateDecision& decision,
                  Duration interval, Timestamp now);

@@ -179,12 +179,15 @@ WireBytes RateController::continue_probing(const DeliveryReport& report, Timesta
                             (has_foreign_queue() ? kMaxSharedQueue : kShortQueue);
   excess_probe_loss_count_ += static_cast<double>(report.losses.lost_count) -
                               (kMaxRandomProbeLoss * static_cast<double>(report.losses.datagram_count));
-  const WireBytes train_size = peak_.continue_probing(report, delays_, get_budget_status());
+  // A queue that stands from the first probe on is part of the base delay, so only an earlier client can reveal it.
+  has_joined_queue_ |= network_queue_ && !is_unresponsive_ &&
+                       delays_.get_min_round_trip() + delays_.get_queue_delay() >
+                           network_queue_->base_round_trip.to_duration() + kShortQueue + delays_.get_jitter();
+  const WireBytes train_size = peak_.continue_probing(report, delays_, has_joined_queue_);
   if (peak_.is_probing()) return train_size;
-  if (std::exchange(excess_probe_loss_count_, 0) > 0 && !has_probed_long_queue_) {
-    losses_.record_congestion(now);
-    share_.start_slowly(peak_.get_rate());
-  }
+  const bool has_overflowed = std::exchange(excess_probe_loss_count_, 0) > 0 && !has_probed_long_queue_;
+  if (has_overflowed) losses_.record_congestion(now);
+  if (std::exchange(has_joined_queue_, false) || has_overflowed) share_.start_slowly(peak_.get_rate());
   decision_.max_random_loss_rate = losses_.get_max_random_loss_rate(now);
   return train_size;
 }
@@ -331,6 +334,7 @@ void RateController::update_rates(Duration queue_delay) {
     const WireRate proven_rate = peak_.get_proven_rate();
     decision_.budget = decision_.peak_rate;
     decision_.content_rate = proven_rate > kMinCapacity ? proven_rate * kUtilization : kLightFlowRateLimit;
+    if (has_joined_queue_) decision_.content_rate = std::min(decision_.content_rate, ShareLimiter::kSlowStartLimit);
     decision_.max_random_loss_rate = 0;
     return;
   }

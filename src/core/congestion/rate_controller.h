@@ -22,6 +22,7 @@ class RateController final : public CongestionController {
   void forget_congestion() override;
   void handle_failed_recovery(WireRate uplink_share, Timestamp now) override;
   void set_uplink_rate(WireRate rate) override { peak_.set_uplink_rate(rate); }
+  void set_network_queue(const std::optional<QueueReport>& report) override { network_queue_ = report; }
   void set_unresponsive(bool is_unresponsive) override;
   [[nodiscard]] const RateDecision& get_decision() const override { return decision_; }
 
@@ -46,10 +47,12 @@ class RateController final : public CongestionController {
   bool is_active_ = false;  // A standby path carries only messages.
   bool is_unresponsive_ = false;
   bool has_probed_long_queue_ = false;
+  bool has_joined_queue_ = false;     // The probes have waited in `network_queue_`.
   bool has_capacity_fallen_ = false;  // The peak rate is far below its maximum, and other flows did not cause that.
   double volatility_ = 0;
   Timestamp report_time_;
   double excess_probe_loss_count_ = 0;  // Beyond what random loss explains.
+  std::optional<QueueReport> network_queue_;
   RateMeter delivery_rate_;
   WindowedExtremum<Duration> standing_delay_;
   DelayEstimator delays_;

@@ -45,8 +45,7 @@ constexpr double kCubicGrowth = 0.02;
 /// Per second, of a young limit that loss has caused. A policer's bucket hides an excess, and a slow flow needs long to
 /// count its losses.
 constexpr double kMaxLossyGrowth = 0.15;
-/// A slow start begins at this limit, and with the age at which it reaches the peak rate within the duration.
-constexpr WireRate kSlowStartLimit = WireRate::from_mbps(1);
+/// A slow start begins with the age at which the limit reaches the peak rate within this time.
 constexpr Duration kSlowStartDuration = 3s;
 /// See LinkObservation::tolerates_queue.
 constexpr double kTolerantGrowth = 2.4;

@@ -36,6 +36,8 @@ class ShareLimiter {
     competing,  // It has ignored the cuts, so it belongs to a loss-based flow, and only loss cuts the limit.
   };
 
+  static constexpr WireRate kSlowStartLimit = WireRate::from_mbps(1);
+
   ShareLimiter();
 
   void set_limit(WireRate limit) { limit_ = std::clamp(limit, kMinCapacity, kMaxCapacity); }

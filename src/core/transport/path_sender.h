@@ -31,6 +31,8 @@ class PathSender final : private SentHistory::Listener {
 
   /// Sets whether the encoder ignores its rate target, so that only the pacer can keep the flow within its link.
   void set_unresponsive(bool is_unresponsive) { controller_->set_unresponsive(is_unresponsive); }
+  /// See CongestionController::set_network_queue.
+  void set_network_queue(const std::optional<QueueReport>& report) { controller_->set_network_queue(report); }
   /// Undoes the latest cuts of the budget. Call when the gateway's own uplink has caused them.
   void forget_congestion() { controller_->forget_congestion(); }
 

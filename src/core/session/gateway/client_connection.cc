@@ -204,6 +204,7 @@ void ClientConnection::send_echo(Timestamp now) {
     const std::uint64_t network_id = compute_network_id(route.address);
     echo.network_queue =
         context_.core.get_network_queues().exchange_report(network_id, account_, status_.echo_request->queue, now);
+    path_.set_network_queue(echo.network_queue);
   }
   send_message(echo);
 }

@@ -39,6 +39,18 @@ TEST(StandingQueueTest, FailoverShowsNoFrameAfterDeadline) {
   EXPECT_THAT(failures, testing::IsEmpty());
 }
 
+TEST(StandingQueueTest, LoginsBehindAnOfficesFullQueueLetItDrain) {
+  const SimulatedRun run(R"(
+    duration_s = 6
+    [[groups]]
+    name = "agents"
+    session_count = 60
+    ramp_s = 1
+    trace = "traces/call_center.csv"
+    link = { capacity_mbps = 40, sessions_per_link = 60, delay_ms = 10, queue_ms = 300 })");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
 TEST(StandingQueueTest, KnownBugSessionCannotResumeBehindQueueLongerThanDeadline) {
   const auto failures = simulate_standing_queue(400, R"({ at_s = 10, action = "kill_gateway", gateway = 0 })");
   EXPECT_THAT(failures, testing::Each(testing::Not(testing::ContainsRegex("show_deadline|true_reason"))));
