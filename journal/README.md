@@ -148,7 +148,7 @@ it was written, so its names and figures may be old; the [manual](../README.md#d
 ## Measurements
 
 - [baseline](baseline.md): the first commit that passed with real processes.
-- [release-measurements](release-measurements.md): every run behind the benchmarks of 0.2.0.
+- [release-measurements](release-measurements.md): every run behind the published benchmarks, and the obstacle of each miss.
 - [cost-of-correctness-fixes](cost-of-correctness-fixes.md): what the fixes after 0.2.0 cost.
 - [command-times](command-times.md): the time that commands take.
 - [peers](peers.md): the comparison with TLS over BBR and with SRT.
