@@ -166,6 +166,19 @@ bool has_gateway_fault(const LostFrame& loss) {
   return std::ranges::any_of(select_rows(loss.session.wire, connected, &WireRow::time), has_failed);
 }
 
+/// A reroute may end before the new gateway has recorded any other frame than resent ones.
+bool has_resent_frame(const LostFrame& loss) {
+  const Interval resend_period{loss.frame.capture_time - promise::kFrameDeadline, loss.outcome.time};
+  const auto is_resent = [&](const SendRow& send) {
+    return send.is_resent && (send.frame_index == loss.frame.frame_index || resend_period.contains(send.enqueue_time));
+  };
+  const Interval capture_period{resend_period.begin - promise::kFrameDeadline, resend_period.end};
+  return std::ranges::any_of(select_rows(loss.session.captured, capture_period, &CapturedRow::capture_time),
+                             [&](const CapturedRow& frame) {
+                               return std::ranges::any_of(loss.session.find_sends(frame.frame_index), is_resent);
+                             });
+}
+
 /// Returns whether a reroute may have gone to a standby that failed before it could record a frame.
 bool has_failed_reroute(const LostFrame& loss) {
   const Interval interval{loss.frame.capture_time - promise::kFrameDeadline, loss.outcome.time};
@@ -183,13 +196,7 @@ bool has_failed_reroute(const LostFrame& loss) {
 bool has_moved(const LostFrame& loss) {
   const Interval interval{loss.frame.capture_time - promise::kMaxResumeTime,
                           loss.outcome.time + promise::kMaxResumeTime};
-  // A reroute may end before the new gateway has recorded any other frame than resent ones.
-  const auto is_resent_meanwhile = [&](const SendRow& send) {
-    return send.is_resent &&
-           (send.frame_index == loss.frame.frame_index ||
-            Interval{loss.frame.capture_time - promise::kFrameDeadline, loss.outcome.time}.contains(send.enqueue_time));
-  };
-  if (std::ranges::any_of(loss.session.sends, is_resent_meanwhile) || has_failed_reroute(loss)) return true;
+  if (has_resent_frame(loss) || has_failed_reroute(loss)) return true;
   return std::ranges::any_of(loss.session.attachments, [&](const Attachment& attachment) {
     return interval.contains(attachment.interval.end) ||
            has_fault(loss.run.gateways[attachment.gateway].faults, {Action::drain_gateway}, get_causal_interval(loss));
