@@ -1,5 +1,6 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "core/session/endpoint/common/end_to_end_messages.h"
 #include "core/session/gateway/test_gateway.h"
 #include "core/transport/datagram_format.h"
 #include "targets.h"
@@ -8,7 +9,19 @@ namespace vuora {
 namespace {
 
 enum class Party : std::uint8_t { desktop, client, gateway };
-enum class Action : std::uint8_t { none, frame, cursor, input, audio, inject, pause, reset, close, kMaxValue = close };
+enum class Action : std::uint8_t {
+  none,
+  frame,
+  cursor,
+  input,
+  audio,
+  inject,
+  reroute,
+  pause,
+  reset,
+  close,
+  kMaxValue = close
+};
 enum class Edit : std::uint8_t { number, byte, append, truncate, repeat, drop, kMaxValue = drop };
 
 constexpr int kStartStepCount = 30;
@@ -20,6 +33,13 @@ class SessionFuzzer {
   SessionFuzzer(ByteView input, Party bad_party) : input_(input.data(), input.size()), bad_party_(bad_party) {}
 
   void run_script() {
+    gateway_.filter_packet = [this](TestPacket& packet) {
+      if (packet.is_datagram || get_sender(packet) != Party::desktop) return true;
+      const auto message = Decoder(packet.bytes).decode_value<DesktopToGateway>();
+      if (const auto* activation = message ? std::get_if<Activate>(&*message) : nullptr)
+        connection_id_ = activation->connection_id;
+      return true;
+    };
     const int clean_step_count = input_.ConsumeBool() ? 1 : kStartStepCount;
     for (int step = 0; step < clean_step_count; ++step) gateway_.run_step(2ms);
     if (clean_step_count == kStartStepCount && gateway_.get_status().active_session_count != 1) {
@@ -41,13 +61,13 @@ class SessionFuzzer {
  private:
   [[nodiscard]] Party get_sender(const TestPacket& packet) const {
     if (!packet.is_to_gateway) return Party::gateway;
-    return packet.stream_id == session_.desktop_peer.stream_id ? Party::desktop : Party::client;
+    return packet.stream_id == session_.desktop_endpoint.stream_id ? Party::desktop : Party::client;
   }
 
   void run_action(Action action, Timestamp now) {
     const auto amount = input_.ConsumeIntegral<std::uint8_t>();
     const ByteVector message(std::size_t{amount} * 4);
-    const TestPeer& peer = amount % 2 == 0 ? session_.desktop_peer : session_.client_peer;
+    const TestEndpoint& end = amount % 2 == 0 ? session_.desktop_endpoint : session_.client_endpoint;
     const bool permits_disruption = amount >= 224;  // Most scripts should keep their session.
     switch (action) {
       case Action::none:
@@ -66,16 +86,19 @@ class SessionFuzzer {
         session_.client->send_audio(message, now);
         break;
       case Action::inject:
-        inject_message(peer.stream_id);
+        inject_message(end.stream_id);
+        break;
+      case Action::reroute:
+        send_reroute_messages();
         break;
       case Action::pause:
         if (permits_disruption) gateway_.run_step((256 - amount) * 400ms);
         break;
       case Action::reset:
-        if (permits_disruption) gateway_.reset_stream(peer.stream_id);
+        if (permits_disruption) gateway_.reset_stream(end.stream_id);
         break;
       case Action::close:
-        if (permits_disruption) peer.endpoint->close_session(now);
+        if (permits_disruption) end.endpoint->close_session(now);
         break;
     }
   }
@@ -86,6 +109,36 @@ class SessionFuzzer {
     const TestPacket packet{
         .stream_id = stream_id, .is_to_gateway = bad_party_ != Party::gateway, .bytes = consume_bytes()};
     if (get_sender(packet) == bad_party_) gateway_.send_packet(packet);
+  }
+
+  /// One gateway alone sees no reroute, so the script sends the messages of one. The bad party may still edit them.
+  void send_reroute_messages() {
+    Encoder encoder;
+    Encoder payload_encoder;
+    const auto send_message = [&](const TestEndpoint& endpoint, ByteView bytes) {
+      gateway_.send_packet({.stream_id = endpoint.stream_id, .bytes = {bytes.begin(), bytes.end()}});
+    };
+    const auto consume_index = [&] {
+      return session_.desktop->get_next_frame_index() + 4 -
+             std::min<FrameIndex>(input_.ConsumeIntegralInRange(0, 8), session_.desktop->get_next_frame_index());
+    };
+    const Activate activation{
+        .epoch = ++epoch_,
+        .cause = MoveCause::gateway_silent,
+        .connection_id = connection_id_,
+        .first_frame_index = consume_index(),
+        .newest_change_indexes = {consume_index()},
+        .continuation = {{input_.PickValueInArray(kEnumValues<ContinuationKind>), consume_index()}}};
+    const EndToEndMessage probe{EndToEndChannel::control,
+                                payload_encoder.encode_message(DesktopToClient{RouteProbe{}})};
+    for (const DesktopToGateway& message :
+         std::initializer_list<DesktopToGateway>{SuspendFlow{consume_index(), input_.ConsumeBool()}, probe, activation,
+                                                 ConfirmReroute{}, ConfirmReroute{MoveCause::gateway_silent}}) {
+      if (input_.ConsumeBool()) send_message(session_.desktop_endpoint, encoder.encode_message(message));
+    }
+    const ClientToDesktop answer = RouteAnswer{consume_index(), input_.ConsumeBool()};
+    const ClientToGateway message = EndToEndMessage{EndToEndChannel::reliable, payload_encoder.encode_message(answer)};
+    send_message(session_.client_endpoint, encoder.encode_message(message));
   }
 
   /// Replaces the LEB128 number at `position` with one near a power of two, which keeps the message well-formed.
@@ -127,6 +180,8 @@ class SessionFuzzer {
 
   FuzzedDataProvider input_;
   Party bad_party_;
+  ConnectionId connection_id_ = 0;  // Of the first activation.
+  Epoch epoch_ = 1;
   TestGateway gateway_{{.scheduler = {.uplink_rate = WireRate::from_mbps(100)}}};
   TestSession& session_ = gateway_.add_session();
 };
