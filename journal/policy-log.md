@@ -117,3 +117,9 @@ The first 8 members keep a connection to the database for the log. Any other con
 - The log has its own clock, which advances only by the monotonic time of the gateways' hosts. A session's entry is deleted once it is 72 hours old by that clock and
   by the wall clocks. From then on, the fleet refuses every token that was issued before the entry.
 - Earlier keys retire when either clock reaches the end of the overlap, and for good when the log's does.
+
+## Lines of the control plane
+
+The aim was 3,000 lines fewer than the 12,227 of 779f3ce's `src/gateway/admin` and `archive`. It is missed: the same files had 10,592 before they were divided into five directories, and the log's sans-I/O part in
+`src/core/policy` has another 2,276. The replaced designs took about 2,900 lines with them. A log with quorums, restores and membership is as large as the table that it replaced, and the ledger's routes,
+events, blocks and the import of earlier releases are new. A search for repeated runs of five lines, and for names without a user, found one unused function.

@@ -35,3 +35,16 @@ as an earlier token, and would have sent them in cleartext.
 
 Refusing every fleet query would have been true, but leaves the documented three-gateway setup with no ledger. The command asks the
 peers instead. Their queries run on threads of their own, because the peer port's one thread also delivers revocations.
+
+## The upgrade to 0.4.0
+
+Each of 64d82c6, 350dc1b, d3f05dc and 779f3ce was built and ran 6 sessions for 135 s, with two kills, a restart and a drain. Today's programs then read its run tables, logs, SQLite archive
+and a PostgreSQL archive that its own gateways had filled: before and after today's gateways had started on them, and after `archive copy`. Ten forms of query and every table were compared with the old program's answer,
+about 280,000 rows for each release. All values agreed. 64d82c6 exports `sends` in another order, and a range that a killed gateway had not uploaded now exits with 3.
+
+A fleet of three gateways of 0.3.0 with live sessions was upgraded in four ways: beside a new fleet on one database, in place, in place after a crash with etcd, and from one SQLite file for each
+gateway to PostgreSQL. Totals, keys, revocations and weights carried over. While two fleets share a database, neither can ask the other's gateways to upload, so a query up to the present exits with 3,
+and the old `vuora ledger` fails at the first new record. The changelog says so. Speaking both peer protocols would have kept code only for the old release.
+
+The answers of a running 0.3.0 fleet and today's were compared by their shape: routes, status codes, fields, CSV columns, metrics, audit lines, options, tables and `summary.json`. One difference broke readers:
+new columns of the session list preceded `client_address` and `gateway_id`.
