@@ -13,9 +13,10 @@ class TransitTracker {
   /// `send_time` is on the sender's clock.
   void add_sample(Timestamp send_time, Timestamp now) {
     if (now >= period_end_time_) {
-      previous_transit_ = now < period_end_time_ + kPeriod ? min_transit_ : Duration::max();
+      previous_transit_ = now < period_end_time_ + kMaxSilence ? min_transit_ : Duration::max();
       min_transit_ = Duration::max();
-      period_end_time_ = now + kPeriod;
+      const bool follows_silence = previous_transit_ != Duration::max() && now >= period_end_time_ + kPeriod;
+      period_end_time_ = now + (follows_silence ? kPeriodAfterSilence : kPeriod);
     }
     min_transit_ = std::min(min_transit_, now - send_time);
   }
@@ -28,6 +29,10 @@ class TransitTracker {
  private:
   /// A longer route or a drift of the clocks counts as a queue for at most two periods.
   static constexpr Duration kPeriod = 5s;
+  /// The first messages after a silence may have waited in a paused gateway. But the sender's clock may also have
+  /// stood still in a suspension, so the earlier transit applies only briefly.
+  static constexpr Duration kPeriodAfterSilence = 1s;
+  static constexpr Duration kMaxSilence = 1min;
 
   Timestamp period_end_time_ = Timestamp::min();
   Duration min_transit_ = Duration::max();
