@@ -45,3 +45,8 @@ upload. A query now reads the local data directory whenever the local upload fai
 | Reproducer | Why |
 | --- | --- |
 | `containers-delete-slots`, `containers-omit-peers`, `former-writer-hidden`, `hung-disk-stops-revocations` | Their gateways have separate SQLite files, and exit with 2. |
+
+## A wiped archive that is read alone
+
+`--archive` judges a range by the archive's rows of progress. After a wipe, a gateway that was down had none, so a total that lacked 16% of its traffic exited with 0. Each gateway now adds an empty row
+for every gateway that it knows and the archive does not: when it finds its own row missing, and once a minute.

@@ -18,7 +18,7 @@ namespace {
 constexpr Duration kMinSnapshotInterval = 10ms;
 constexpr Duration kMemberSaveInterval = 200ms;
 
-LedgerServiceConfig create_ledger_config(const GatewayConfig& config, LedgerPusher& pusher) {
+LedgerServiceConfig create_ledger_config(const GatewayConfig& config, const Fleet& fleet, LedgerPusher& pusher) {
   LedgerServiceConfig ledger{.gateway_id = config.core.gateway_id,
                              .slot_count = config.core.get_max_connections(),
                              .data_directory = config.data_directory,
@@ -26,6 +26,11 @@ LedgerServiceConfig create_ledger_config(const GatewayConfig& config, LedgerPush
                              .log_retention = std::chrono::days{config.log_retention_days},
                              .client_address = config.client.get_advertised_address(),
                              .copy_urgent_entries = std::bind_front(&LedgerPusher::queue_entries, &pusher)};
+  ledger.list_gateway_ids = [&fleet, directory = config.data_directory, has_etcd = !config.etcd.endpoints.empty()] {
+    std::set<GatewayId> ids = has_etcd ? read_ledger_peer_ids(directory) : std::set<GatewayId>{};
+    for (const FleetMember& member : fleet.get_members()) ids.insert(member.addresses.gateway_id);
+    return ids;
+  };
   if (config.archive_retention_days > 0) ledger.archive_retention = std::chrono::days{config.archive_retention_days};
   return ledger;
 }
@@ -63,7 +68,7 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
       audit_log_(config.core.gateway_id, audit_output),
       policy_(config.key_file),
       fleet_(config.get_local_member()),
-      ledger_(create_ledger_config(config, ledger_pusher_)),
+      ledger_(create_ledger_config(config, fleet_, ledger_pusher_)),
       ledger_routes_({.archive = config.archive,
                       .data_directories = {config.data_directory},
                       .is_cancelled = [this] { return is_stopping_.load(); }},

@@ -213,6 +213,17 @@ void LedgerPeerList::save_changes() {
   unsaved_listing_.clear();
 }
 
+std::set<GatewayId> read_ledger_peer_ids(const std::filesystem::path& data_directory) {
+  std::set<GatewayId> ids;
+  try {
+    const PeerListFiles files = read_peer_list_files(data_directory);
+    for (const auto& [id, member] : files.members) ids.insert(id);
+  } catch (const std::exception& error) {
+    spdlog::debug("cannot read the ledger peers: {}", error.what());  // A query reports that.
+  }
+  return ids;
+}
+
 std::vector<FleetMember> list_ledger_peers(const GatewayConfig& config) {
   PeerListFiles files;
   std::optional<EtcdEntries> entries;

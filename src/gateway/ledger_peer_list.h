@@ -60,4 +60,7 @@ class LedgerPeerList {
 /// Returns the other gateways that may hold a part of the ledger. Throws std::exception if they are unknown.
 [[nodiscard]] std::vector<FleetMember> list_ledger_peers(const GatewayConfig& config);
 
+/// Returns the ids in the file, or none if it is unreadable.
+[[nodiscard]] std::set<GatewayId> read_ledger_peer_ids(const std::filesystem::path& data_directory);
+
 }  // namespace vuora

@@ -246,6 +246,21 @@ def test_session_status_warns_until_the_previous_archive_is_discarded(fleet):
     assert "history_warning" not in gateway.call_api("GET", "/v1/sessions/1")
 
 
+def test_wiped_archive_alone_names_a_gateway_that_is_down(postgres, fleet):
+    survivor, stopped = fleet.start_gateways(2, archive=postgres.urls[0])
+    stopped.stop_process()
+    postgres.apply_action("wipe")
+    postgres.apply_action("start")
+    wait_until(lambda: "gateway 1" in survivor.send_request("GET", "/v1/ledger")[1])
+
+    def query_archive():
+        return run_vuora("ledger", "--archive", postgres.urls[0], "--to", time.strftime("%FT%R%z"), check=False)
+
+    wait_until(lambda: "records of gateway 1" in query_archive().stderr)
+    stopped.start_process()
+    wait_until(lambda: query_archive().returncode == 0)
+
+
 def assert_query_is_whole_or_fails(gateway):
     result = run_vuora("ledger", "--config", gateway.config_file, "--format", "json", check=False)
     assert result.returncode == 3 or [row["session_id"] for row in json.loads(result.stdout)] == [1]

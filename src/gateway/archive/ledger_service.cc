@@ -82,7 +82,7 @@ struct LedgerService::Components {
         runs(config.data_directory, config.gateway_id, clock.read_time().wall),
         storage(get_ledger_directory(config.data_directory)),
         recovered_backlog(recover_backlog(memory)),
-        progress_writer(runs.get_local_run(), storage, shared_archive, archive_list),
+        progress_writer(runs.get_local_run(), storage, shared_archive, archive_list, config.list_gateway_ids),
         ledger(
             {config.gateway_id, config.log_retention, generate_random<std::uint64_t>(),
              [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); },
@@ -115,6 +115,7 @@ struct LedgerService::Components {
     // Before this process's first upload, each epoch of this gateway in the archive is an earlier process's.
     if (!has_connected) end_abandoned_epochs(archive->get_connection(), config.gateway_id);
     has_connected = true;
+    if (!archive->has_progress(config.gateway_id)) archive->add_unknown_gateways(config.list_gateway_ids());
     return archive;
   }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "core/ledger/connection_history.h"
 #include "core/ledger/ledger_config.h"
@@ -23,6 +24,8 @@ struct LedgerServiceConfig {
   std::optional<Duration> archive_retention;
   std::string client_address;  // As advertised. It distinguishes gateways of different fleets on one host.
   decltype(LedgerConfig::copy_urgent_entries) copy_urgent_entries = LedgerConfig{}.copy_urgent_entries;
+  /// Returns the gateways that may hold records. It may block, and must not throw.
+  std::function<std::set<GatewayId>()> list_gateway_ids = [] { return std::set<GatewayId>(); };
 };
 
 /// A gateway's ledger on shared memory, log files and an SQL archive, with its background threads. Thread-safe.

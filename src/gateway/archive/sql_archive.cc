@@ -87,6 +87,27 @@ void SqlArchive::write_progress(GatewayId uploader_id, UploadProgress progress) 
   execute_sql("COMMIT");
 }
 
+bool SqlArchive::has_progress(GatewayId uploader_id) {
+  if (is_restricted()) return false;
+  bool has_row = false;
+  execute_sql("SELECT uploader_id FROM ledger_progress WHERE uploader_id = ?", encode_row(uploader_id),
+              [&](const SqlRow&) { has_row = true; });
+  return has_row;
+}
+
+void SqlArchive::add_unknown_gateways(const std::set<GatewayId>& gateway_ids) {
+  if (is_restricted() || gateway_ids.empty()) return;
+  std::set<GatewayId> unknown_ids = gateway_ids;
+  execute_sql("SELECT uploader_id FROM ledger_progress", {},
+              [&](const SqlRow& row) { unknown_ids.erase(static_cast<GatewayId>(row.get_integer(0))); });
+  if (unknown_ids.empty()) return;
+  std::vector<SqlValues> rows;
+  for (const GatewayId gateway_id : unknown_ids) rows.push_back(encode_progress_row(gateway_id, {}));
+  connection_->begin_write_transaction();
+  insert_rows(*connection_, "ledger_progress", std::move(rows), "DO NOTHING");
+  execute_sql("COMMIT");
+}
+
 void SqlArchive::write_receipt(GatewayId uploader_id, std::uint64_t receipt) {
   connection_->begin_write_transaction();
   insert_rows(*connection_, "ledger_receipts", {encode_row(uploader_id, receipt)},

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/ledger/archive.h"
 #include "gateway/archive/upload_progress.h"
 
@@ -43,6 +45,10 @@ class SqlArchive final : public Archive {
   [[nodiscard]] ProgressByGateway read_progress() { return read_upload_progress(*connection_, schema_); }
   /// The default `progress.end_minute` keeps the previous one.
   void write_progress(GatewayId uploader_id, UploadProgress progress);
+  [[nodiscard]] bool has_progress(GatewayId uploader_id);
+  /// Records that the archive has nothing of each gateway that has no progress yet. A wiped archive then names the
+  /// gateways that are down.
+  void add_unknown_gateways(const std::set<GatewayId>& gateway_ids);
   /// Records that the archive has all that the gateway held when it drew `receipt`.
   void write_receipt(GatewayId uploader_id, std::uint64_t receipt);
   /// Adds the progress that another archive had before all of its rows were copied, unless this one's is later.

@@ -34,9 +34,11 @@ Duration UploadProgressWriter::write_progress(Minute current_minute, const Ledge
     const bool may_be_complete =
         (has_written_ || is_stopping) && health.unsaved_entry_count == 0 && health.archive.current_error.empty();
     const std::vector<SegmentFile> segments = may_be_complete ? list_segments(storage_) : std::vector<SegmentFile>{};
+    const std::set<GatewayId> gateway_ids = may_be_complete ? list_gateway_ids_() : std::set<GatewayId>{};
     bool is_complete = false;
     archive_.run_operation([&](SqlArchive& archive) {
       archive_list_.register_archive(archive, true);
+      archive.add_unknown_gateways(gateway_ids);
       is_complete = may_be_complete && is_log_archived(segments, archive.read_watermarks(gateway_id_));
       archive.write_progress(gateway_id_, is_complete ? UploadProgress{current_minute, is_stopping, run_number_}
                                                       : UploadProgress{.run_number = run_number_});

@@ -12,12 +12,14 @@ namespace vuora {
 /// gateway.
 class UploadProgressWriter {
  public:
-  UploadProgressWriter(GatewayRun run, const LogStorage& storage, SharedArchive& archive, ArchiveList& archive_list)
+  UploadProgressWriter(GatewayRun run, const LogStorage& storage, SharedArchive& archive, ArchiveList& archive_list,
+                       std::function<std::set<GatewayId>()> list_gateway_ids)
       : gateway_id_(run.gateway_id),
         run_number_(run.run_number),
         storage_(storage),
         archive_(archive),
-        archive_list_(archive_list) {}
+        archive_list_(archive_list),
+        list_gateway_ids_(std::move(list_gateway_ids)) {}
 
   /// The gateway queues no more entries before `current_minute`, or none at all if it `is_stopping`. `health` was read
   /// after that became true. Returns the delay until the next call.
@@ -29,6 +31,7 @@ class UploadProgressWriter {
   const LogStorage& storage_;
   SharedArchive& archive_;
   ArchiveList& archive_list_;
+  std::function<std::set<GatewayId>()> list_gateway_ids_;
   bool has_written_ = false;
 };
 
