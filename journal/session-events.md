@@ -26,6 +26,9 @@ a reused session id counts from 1 again, so no other start may lie between the t
 
 The order is not causal: two gateways upload independently, so a move can precede its start. Holding a move back would need a timeout for starts that were lost.
 
+A session can move back to a connection that it has kept as its standby. That connection has one record, so the return had no event, and the epoch before it got a false end. The record now has the
+distance from its epoch to its first and its last move, which costs no byte unless the session has returned, and each return is a row of its own.
+
 ## Times after a rebuild
 
 An empty or restored archive gets the newest log files first. An event took the first minute of the upload that inserted it, so after a wipe under load, 44 of 499 starts and moves were 60 to 142 s late.

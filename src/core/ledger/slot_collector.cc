@@ -72,7 +72,7 @@ SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, cons
       copy_entries_(config.copy_urgent_entries),
       preserve_backlog_(config.preserve_backlog),
       collect_time_(now.monotonic),
-      announced_epochs_(states_.size()),
+      announced_activations_(states_.size()),
       version_offsets_(states_.size()),
       next_snapshot_time_(now.monotonic) {
   free_indexes_.reserve(states_.size());
@@ -188,7 +188,7 @@ void SlotCollector::free_saved_slots() {
     for (const std::size_t index : retired_slots_.front().indexes) {
       VUORA_CHECK_INVARIANT(states_[index] == SlotState::retired);
       table_.get_slots()[index].release_slot();
-      announced_epochs_[index].reset();
+      announced_activations_[index].reset();
       version_offsets_[index] = {};
       states_[index] = SlotState::free;
       const std::scoped_lock lock(sink_mutex_);
@@ -201,10 +201,10 @@ void SlotCollector::free_saved_slots() {
 void SlotCollector::announce_opened_slots(Timestamp now) {
   std::vector<LedgerEntry> entries;
   for (std::size_t index = 0; index < states_.size(); ++index) {
-    if (announced_epochs_[index] > 0 || states_[index] != SlotState::open) continue;
+    if (states_[index] != SlotState::open) continue;
     LedgerEntry entry = read_live_entry(index);
-    const Epoch epoch = entry.get_identity().epoch;
-    if (std::exchange(announced_epochs_[index], epoch) != epoch) entries.push_back(std::move(entry));
+    const std::pair activation(entry.get_identity().epoch, entry.gateway.value().record.activations.value);
+    if (std::exchange(announced_activations_[index], activation) != activation) entries.push_back(std::move(entry));
   }
   backlog_.append_batch(BatchKind::opened, std::move(entries), now);
 }

@@ -99,7 +99,7 @@ class SlotCollector final : public LedgerSink {
 
   mutable std::mutex collect_mutex_;
   std::deque<RetiredSlots> retired_slots_;
-  std::vector<std::optional<Epoch>> announced_epochs_;
+  std::vector<std::optional<std::pair<Epoch, ActivationSummary>>> announced_activations_;
   std::vector<VersionOffset> version_offsets_;
   ProcessTotals totals_{0};
   Timestamp next_snapshot_time_;

@@ -121,17 +121,29 @@ struct QuicControlCounters {
 struct ActivationSummary {
   bool is_observer = false;      // They are not the session's start and moves.
   bool is_reroute_only = false;  // None has been a start or a move, so the record's `activation_cause` is void.
-  /// Those that were no move when they began: reroutes and returns. The record covers them all, and names the last.
+  MoveCause return_cause{};      // Of the last move, if that is not the first.
+  /// Reroutes, and returns for any cause. The record covers all activations, and its identity has the last one's epoch.
   std::uint32_t reroute_count = 0;
+  /// That epoch minus those of the first start or move, and of the last.
+  std::uint16_t first_move_offset = 0;
+  std::uint16_t last_move_offset = 0;
 
   using Packed = std::uint64_t;
+  static constexpr std::uint32_t kMaxRerouteCount = (1U << 24) - 1;
 
   bool operator==(const ActivationSummary&) const = default;
   [[nodiscard]] Packed pack_members() const {
-    return (Packed{reroute_count} * 4) + (is_reroute_only ? 2 : 0) + (is_observer ? 1 : 0);
+    return (Packed{last_move_offset} << 48) | (Packed{first_move_offset} << 32) |
+           (static_cast<Packed>(return_cause) << 26) | (Packed{std::min(reroute_count, kMaxRerouteCount)} << 2) |
+           (is_reroute_only ? 2 : 0) | (is_observer ? 1 : 0);
   }
   [[nodiscard]] static ActivationSummary unpack_members(Packed packed) {
-    return {(packed & 1) != 0, (packed & 2) != 0, static_cast<std::uint32_t>(packed / 4)};
+    return {.is_observer = (packed & 1) != 0,
+            .is_reroute_only = (packed & 2) != 0,
+            .return_cause = static_cast<MoveCause>(std::min<Packed>((packed >> 26) % 64, kEnumSize<MoveCause> - 1)),
+            .reroute_count = static_cast<std::uint32_t>(packed >> 2) & kMaxRerouteCount,
+            .first_move_offset = static_cast<std::uint16_t>(packed >> 32),
+            .last_move_offset = static_cast<std::uint16_t>(packed >> 48)};
   }
 };
 

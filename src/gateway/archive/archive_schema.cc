@@ -66,7 +66,8 @@ constexpr std::array kAddedIndexes{"ledger_expired_by_time ON ledger_expired (ex
                                    "ledger_accounts_by_time ON ledger_accounts (day_start_minute)"};
 
 /// `ledger_blocks` replaces `ledger_minutes`. `ledger_receipts` has each gateway's last upload on request.
-/// In `ledger_events`, `number` is 0 while an event is pending, and -1 if it was withdrawn.
+/// In `ledger_events`, `number` is 0 while an event is pending, and -1 if it was withdrawn. `return_epoch` is 0
+/// except in a move back to a connection that had been the primary before.
 constexpr std::array kUploadTables{
     R"(ledger_blocks (
          session_id BIGINT, connection_id BIGINT, start_minute BIGINT, first_minute BIGINT NOT NULL,
@@ -76,8 +77,8 @@ constexpr std::array kUploadTables{
     R"(ledger_events (
          session_id BIGINT, connection_id BIGINT, is_end BIGINT, number BIGINT NOT NULL, token BIGINT NOT NULL,
          ready_ms BIGINT NOT NULL, time_ms BIGINT NOT NULL, gateway_id BIGINT NOT NULL, epoch BIGINT NOT NULL,
-         account BYTEA NOT NULL, cause BYTEA NOT NULL,
-         PRIMARY KEY (session_id, connection_id, is_end)))",
+         account BYTEA NOT NULL, cause BYTEA NOT NULL, return_epoch BIGINT,
+         PRIMARY KEY (session_id, connection_id, is_end, return_epoch)))",
 };
 
 constexpr std::array kUploadIndexes{

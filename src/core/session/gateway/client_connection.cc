@@ -1,5 +1,6 @@
 #include "core/session/gateway/client_connection.h"
 
+#include "core/protocol/activation_record.h"
 #include "core/scheduler/path_sample.h"
 
 namespace vuora {
@@ -36,14 +37,10 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
   status_arrival_time_ = now;
   is_primary_ = true;
   continuation_ = request.continuation;
-  const bool was_active = std::exchange(record_.identity.epoch, request.epoch) != 0;
-  if (!was_active) record_.activations.value.is_reroute_only = true;
-  if (record_.activations.value.is_reroute_only && (!continuation_ || is_move(continuation_->kind))) {
-    record_move(request.cause);
-  } else {
-    ++record_.activations.value.reroute_count;
-    publish_record();
-  }
+  const bool was_active = record_.identity.epoch != 0;
+  const bool is_reroute = continuation_ && !is_move(continuation_->kind);
+  book_activation(record_, request.epoch, is_reroute ? std::nullopt : std::optional(request.cause));
+  publish_record();
   if (was_active) path_.forget_congestion();
   path_.set_uplink_rate(context_.core.get_config().scheduler.uplink_rate);
   path_.activate_path(request.path, now);
@@ -51,8 +48,7 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
 }
 
 void ClientConnection::record_move(MoveCause cause) {
-  if (!std::exchange(record_.activations.value.is_reroute_only, false)) return;
-  record_.activation_cause = cause;
+  book_move(record_, cause);
   publish_record();
 }
 

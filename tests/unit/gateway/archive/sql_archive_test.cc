@@ -1,4 +1,6 @@
 #include "gateway/archive/sql_archive.h"
+#include "core/protocol/activation_record.h"
+#include "core/protocol/codec.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -586,6 +588,39 @@ TEST_P(SessionEventTest, MirrorsCopyEndsNoEpochUntilItsGatewayRestartsOrIsRetire
   EXPECT_EQ(read_events(true), "start 1 session_start;");
   end_abandoned_epochs(connect_writer().get_connection(), 1);
   EXPECT_EQ(read_events(true), "end 1 ;");
+}
+
+TEST_P(SessionEventTest, ReturnToAnEarlierConnectionIsAMoveButARerouteIsNot) {
+  LedgerEntry entry = make_epoch(1, RecordOrigin::live);
+  GatewayRecord& record = entry.gateway.value().record;
+  upload_entry(1, entry);
+  upload_entry(2, make_epoch(2, RecordOrigin::final, CloseReason::session_moved));
+  EXPECT_EQ(read_events(), "start 1 session_start;move 2 drain;");
+  book_activation(record, 3, MoveCause::gateway_silent);
+  upload_entry(1, entry);
+  book_activation(record, 5, std::nullopt);
+  upload_entry(1, entry);
+  EXPECT_EQ(read_events(true), "move 3 gateway_silent;");
+
+  execute_sql("DELETE FROM ledger_events");
+  cursor_ = {};
+  book_activation(record, 7, std::nullopt);
+  book_move(record, MoveCause::client_report);
+  book_activation(record, 9, std::nullopt);
+  record.is_closed = true;
+  upload_entry(1, Decoder(Encoder().encode_message(entry)).decode_value<LedgerEntry>().value());
+  EXPECT_EQ(read_events(true), "start 1 session_start;move 7 client_report;end 7 ;");
+}
+
+TEST_P(SessionEventTest, EndWaitsForAStartThatAnUploadHasLocked) {
+  if (GetParam() == "sqlite") GTEST_SKIP() << "SQLite has no row locks";
+  upload_entry(1, make_epoch(1, RecordOrigin::final, CloseReason::session_ended));
+  const auto uploader = open_sql_connection(location_, {.is_writer = true});
+  uploader->begin_write_transaction();
+  uploader->execute_statement("UPDATE ledger_events SET time_ms = time_ms WHERE is_end = 0", {}, {});
+  EXPECT_EQ(read_events(), "");
+  uploader->execute_statement("COMMIT", {}, {});
+  EXPECT_EQ(read_events(), "start 1 session_start;end 1 session_ended;");
 }
 
 TEST_P(SessionEventTest, HandoverOfAnOpenRecordEndsNoEpoch) {
