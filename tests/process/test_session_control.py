@@ -316,6 +316,17 @@ def test_weight_change_divides_the_uplink_and_survives_a_failover(fleet, open_se
     assert json.loads(request_renewal(second, sessions[0].client.token)[1])["weight"] == 2
 
 
+def test_renewal_of_a_new_token_with_an_unknown_rotated_key_may_be_repeated(fleet):
+    """To a gateway that has just missed a rotation, such a token looks like another fleet's."""
+    issuer, other = (fleet.add_gateway(archive=f"archive-{index}.sqlite") for index in range(2))
+    for gateway in (issuer, other):
+        gateway.start_process()
+        wait_until(gateway.is_serving)
+    issuer.run_command("key", "rotate")
+    status_code, text = request_renewal(other, issuer.run_command("token", "--session", 1)[0]["token"])
+    assert (status_code, "does not have the token's key" in text) == (503, True)
+
+
 def test_rotation_keeps_renewed_sessions_and_refuses_the_others(fleet, open_session, host_stalls):
     gateways = fleet.start_gateways(2, log_level="debug")
     renewed, stale = open_session(gateways, 1), open_session(gateways, 2)

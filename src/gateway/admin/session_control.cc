@@ -19,6 +19,8 @@ constexpr std::size_t kMaxEntryCount = 2'000'000;
 constexpr std::size_t kMaxAccountCount = 100'000;
 /// Keeps the random ids of rotated keys apart from the small ids in key files.
 constexpr std::uint32_t kRotatedKeyIdBit = 1U << 30;
+/// A serving gateway can lack a rotation for 5 s. The rest allows for an error of the issuer's clock.
+constexpr Duration kMaxRotationDelay = 30s;
 
 /// A gateway that may lack a revocation or a key rotation must sign no token.
 void require_synchronized(const PolicyStore& policy) {
@@ -105,6 +107,11 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   // An isolated gateway keeps its sessions. The changes that it misses apply to their renewed tokens too.
   if (!policy_.is_serving() && !has_session_(token->claims.session_id)) require_synchronized(policy_);
   const std::optional<ClusterKey> key = policy_.find_key(token->claims.key_id);
+  if (!key && (token->claims.key_id & kRotatedKeyIdBit) != 0) {
+    require_synchronized(policy_);
+    if (token->claims.issue_time > get_wall_time() - kMaxRotationDelay)
+      throw HttpError(kHttpUnavailable, "this gateway does not have the token's key yet; use another gateway");
+  }
   if (!key || !verify_token(*key, *token)) throw HttpError(kHttpForbidden, "token was not issued by this fleet");
   // Read first, so that a concurrent change applies to the old token or to the new one.
   std::int64_t max_time_ns = policy_.get_issue_time().time_since_epoch().count() - 1;
