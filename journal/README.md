@@ -155,7 +155,7 @@ it was written, so its names and figures may be old; the [manual](../README.md#d
 - [webrtc-comparison](webrtc-comparison.md): the comparison with Chromium's WebRTC.
 - [fleet-faults](fleet-faults.md): faults of a whole fleet, with real processes.
 - [host-network](host-network.md): what the test VMs' network carries.
-- Runs on many hosts, oldest first: [many-machines](many-machines.md), [fleet-on-many-hosts](fleet-on-many-hosts.md), [twelve-hosts](twelve-hosts.md), [full-size-runs](full-size-runs.md), [full-size-runs-3](full-size-runs-3.md).
+- Runs on many hosts, oldest first: [many-machines](many-machines.md), [fleet-on-many-hosts](fleet-on-many-hosts.md), [twelve-hosts](twelve-hosts.md), [full-size-runs](full-size-runs.md), [slow-hosts](slow-hosts.md).
 
 ## Audits and reviews
 
