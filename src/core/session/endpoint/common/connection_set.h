@@ -81,13 +81,12 @@ class ConnectionSet {
                             .round_trip = round_trip_,
                             .has_connection = !is_empty(),
                             .has_answering_primary = primary != nullptr && primary->is_responsive()};
-    bool reaches_counterpart = false;
     for (Connection& connection : *this) {
       if (connection.is_responsive()) {
         ++situation.answering_count;
         situation.has_prompt_gateway |= !connection.is_overdue();
         situation.has_spare_gateway |= &connection != primary;
-        reaches_counterpart |= connection.reaches_counterpart();
+        situation.has_counterpart |= connection.reaches_counterpart();
       } else if (is_queued(connection)) {
         ++situation.queued_dial_count;
         if (!situation.has_answering_primary) {
@@ -98,7 +97,7 @@ class ConnectionSet {
         }
       }
     }
-    situation.has_spare_gateway &= reaches_counterpart;
+    situation.has_spare_gateway &= situation.has_counterpart;
     policy_.set_situation(situation, now);
   }
 

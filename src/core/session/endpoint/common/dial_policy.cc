@@ -84,9 +84,18 @@ Timestamp DialPolicy::get_hold_end_time() const {
   return dial_time_ + delay;
 }
 
+bool DialPolicy::is_awaiting_counterpart(Timestamp now) const {
+  return situation_.count_reached_gateways() > 0 &&
+         now < restart_meeting_end_time_ + (kOverloadDialFactor * situation_.lateness);
+}
+
 bool DialPolicy::is_held(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const {
   if (is_fleet_small()) return false;
   if (payer != Payer::prepaid && now < meeting_end_time_) return true;
+  if (has_fleet_restarted(now) && !situation_.has_counterpart) {
+    if (is_awaiting_counterpart(now)) return true;
+    if (entry.rank == 0 && entry.failure_count == 0) return false;
+  }
   if (now >= get_hold_end_time()) return false;
   if (payer != Payer::prepaid || entry.failure_count > 0) return true;
   // An end follows its desktop or a referral also in an overload, if it has too few gateways for a session in trouble.
@@ -185,9 +194,12 @@ void DialPolicy::record_handshake(bool has_busy_gateway, Timestamp now) {
   for (GatewayRanking::Entry& entry : ranking_.get_entries()) {
     ranking_.clear_failures(entry.target, now);
     entry.consecutive_failure_count = 0;
+    // Ends that have found different gateways meet at the top of the ranking, so a walk starts there.
+    entry.dial_time = Timestamp::min();
   }
   recovery_end_time_ = now + kRecoveryDuration;
-  budget_.restart_at(now + (has_busy_gateway ? kBusyRestartMeetingTimeout : kMeetingTimeout));
+  restart_meeting_end_time_ = now + (has_busy_gateway ? kBusyRestartMeetingTimeout : kMeetingTimeout);
+  budget_.restart_at(restart_meeting_end_time_);
 }
 
 }  // namespace vuora

@@ -20,6 +20,7 @@ struct DialSituation {
   bool has_connection = false;      // In any phase.
   bool has_prompt_gateway = false;  // Its echo is not even overdue.
   bool has_answering_primary = false;
+  bool has_counterpart = false;  // At a gateway that answers.
   /// The end is in contact with the other one, and a gateway other than the primary answers.
   bool has_spare_gateway = false;
 
@@ -73,6 +74,8 @@ class DialPolicy {
  private:
   /// Returns the time before which another dial would only add to the fleet's load.
   [[nodiscard]] Timestamp get_hold_end_time() const;
+  /// Returns whether the other end may still be on its way to the gateway that this one has found after a restart.
+  [[nodiscard]] bool is_awaiting_counterpart(Timestamp now) const;
   [[nodiscard]] bool is_held(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const;
   [[nodiscard]] bool is_served() const { return situation_.has_answering_primary && !is_fleet_small(); }
   [[nodiscard]] bool is_served_budget_spent(Timestamp now) const {
@@ -95,6 +98,7 @@ class DialPolicy {
   Timestamp restart_time_;
   Timestamp recovery_end_time_ = Timestamp::min();
   Timestamp meeting_end_time_ = Timestamp::min();
+  Timestamp restart_meeting_end_time_ = Timestamp::min();
   Timestamp answer_time_ = Timestamp::min();
   Timestamp first_dial_time_ = kNever;
   Timestamp dial_time_ = Timestamp::min();  // Of the latest dial of any kind.
