@@ -65,6 +65,8 @@ class EchoMonitor {
   [[nodiscard]] bool is_silent_without_tolerance() const;
   /// Meaningful only for heartbeats that the gateway echoes at once.
   [[nodiscard]] bool is_last_echo_late() const { return is_last_echo_late_; }
+  /// Returns whether another gateway has answered since this one's echo became due.
+  [[nodiscard]] bool has_other_echo() const { return other_echo_time_.has_value(); }
   /// Returns whether the gateway is silent although another gateway has kept echoing.
   [[nodiscard]] bool has_failed() const;
   /// Summarizes the periods within the last `window` in which echoes were missing or far behind.

@@ -230,6 +230,18 @@ TEST_F(DesktopSessionTest, MovesOffSilentGatewayAndAccountsForEveryFrame) {
   EXPECT_EQ(get_ranked_gateway(1).stored_records[0], get_ranked_gateway(0).client->checkpoint);
 }
 
+TEST_F(DesktopSessionTest, HandsOverNoRecordForAPauseOfTheFleet) {
+  start_session();
+  for (std::size_t rank = 0; rank < kGatewayCount; ++rank) get_ranked_gateway(rank).is_paused = true;
+  run_for(3s);
+  for (std::size_t rank = 0; rank < kGatewayCount; ++rank) get_ranked_gateway(rank).is_paused = false;
+  run_for(10s);
+
+  EXPECT_EQ(describe_state(), "active session_start rank 0 epoch 1");
+  for (std::size_t rank = 0; rank < kGatewayCount; ++rank)
+    EXPECT_THAT(get_ranked_gateway(rank).stored_records, IsEmpty());
+}
+
 TEST_F(DesktopSessionTest, StaysThroughStallsOwnPausesAndOwnOutages) {
   start_session();
   for (Duration duration = 50ms; duration < 3s; duration += 70ms) {
