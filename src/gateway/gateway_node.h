@@ -60,7 +60,7 @@ class GatewayNode final : public ManagedGateway {
   LedgerPusher ledger_pusher_{fleet_, policy_};
   LedgerService ledger_;
   std::optional<RunAnnouncer> run_announcer_;
-  MirrorSender mirror_sender_{fleet_, policy_, [this] { return ledger_.read_slot_entries(); },
+  MirrorSender mirror_sender_{fleet_, policy_, std::bind_front(&LedgerService::read_slot_entries, &ledger_),
                               [this] { ledger_.handle_mirror_interruption(); }};
   std::optional<LedgerPeerList> ledger_peers_;  // Only with etcd.
   std::optional<PolicyService> policy_service_;

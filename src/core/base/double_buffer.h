@@ -51,6 +51,9 @@ class DoubleBuffer {
                    std::memory_order_release);
   }
 
+  /// Returns a number that each write of a value changes.
+  [[nodiscard]] std::uint64_t get_write_count() const { return get_sequence(std::memory_order_acquire); }
+
   [[nodiscard]] Snapshot read_snapshot() const {
     std::array<std::uint64_t, kWordCount> words{};
     while (true) {

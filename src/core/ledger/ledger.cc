@@ -89,7 +89,9 @@ void Ledger::store_mirror_update(MirrorUpdate update, Timestamp now) {
 
 void Ledger::handle_mirror_interruption() { components_->collector.request_fresh_entries(); }
 
-std::vector<LedgerEntry> Ledger::read_slot_entries() const { return components_->collector.read_slot_entries(); }
+std::vector<LedgerEntry> Ledger::read_slot_entries(SlotStamps& stamps) const {
+  return components_->collector.read_slot_entries(stamps);
+}
 
 Timestamp Ledger::run_task(LedgerTask task, LedgerTime now) {
   switch (task) {
@@ -139,7 +141,8 @@ void Ledger::upload_all_entries(const std::optional<std::set<SessionId>>& sessio
     throw StorageError(error.empty() ? "the log is still being read" : error);
   }
   // A record moves from its slot to the backlog and then to the log, so none is missed in this order.
-  std::vector<LedgerEntry> entries = read_slot_entries();
+  SlotStamps stamps;
+  std::vector<LedgerEntry> entries = read_slot_entries(stamps);
   for (const EntryBatch& batch : components_->backlog.get_unlogged_batches())
     entries.insert(entries.end(), batch.entries->begin(), batch.entries->end());
   std::erase_if(entries,

@@ -40,8 +40,8 @@ class Ledger {
   void store_mirror_update(MirrorUpdate update, Timestamp now);
   /// Replaces the `interrupted` entries that this gateway's mirror logs after its updates have stopped.
   void handle_mirror_interruption();
-  /// Returns the input of MirrorSource::create_update.
-  [[nodiscard]] std::vector<LedgerEntry> read_slot_entries() const;
+  /// See SlotReader.
+  [[nodiscard]] std::vector<LedgerEntry> read_slot_entries(SlotStamps& stamps) const;
 
   /// Returns when to run `task` again. An early call is harmless. Failures are reported by get_health, and retried.
   Timestamp run_task(LedgerTask task, LedgerTime now);

@@ -6,29 +6,18 @@ namespace {
 constexpr Duration kFullMirrorUpdateInterval = 2s;
 /// A connection that updates omit for this long has closed, and its record has left the source's host by other means.
 constexpr Duration kMirrorRetention = 5s;
-
-/// Returns a value that differs after each change of a slot's entry. A record's version can fall when `sent` grows.
-std::pair<WireBytes, std::uint64_t> compute_entry_version(const LedgerEntry& entry) {
-  const GatewayCopy& gateway = entry.gateway.value();
-  const std::uint64_t client_version = entry.client ? entry.client->version : 0;
-  return {gateway.record.transport.sent.wire_bytes,
-          gateway.record.version + static_cast<std::uint64_t>(gateway.origin) + client_version};
-}
+constexpr Duration kMirrorCleanupInterval = 500ms;
 
 }  // namespace
 
-std::optional<MirrorUpdate> MirrorSource::create_update(std::vector<LedgerEntry> slot_entries, Timestamp now) {
-  if (!slot_entries.empty()) idle_time_ = now + kMirrorRetention + 1s;
-  if (now >= idle_time_) return std::nullopt;
+std::optional<MirrorUpdate> MirrorSource::create_update(const SlotReader& read_changed_entries, Timestamp now) {
   if (now >= full_update_time_) {
-    sent_versions_.clear();
+    stamps_.clear();
     full_update_time_ = now + kFullMirrorUpdateInterval;
   }
-  std::erase_if(slot_entries, [&](const LedgerEntry& entry) {
-    const auto version = compute_entry_version(entry);
-    const auto [position, is_new] = sent_versions_.try_emplace(entry.get_identity().connection_id, version);
-    return !is_new && std::exchange(position->second, version) == version;
-  });
+  std::vector<LedgerEntry> slot_entries = read_changed_entries(stamps_);
+  if (!slot_entries.empty()) idle_time_ = now + kMirrorRetention + 1s;
+  if (now >= idle_time_) return std::nullopt;
   return MirrorUpdate{source_id_, std::move(slot_entries)};
 }
 
@@ -44,6 +33,8 @@ void RecordMirror::apply_update(const MirrorUpdate& update, Timestamp now) {
     connection.entry = entry;
     connection.update_time = now;
   }
+  if (now < source.cleanup_time) return;
+  source.cleanup_time = now + kMirrorCleanupInterval;
   std::erase_if(source.connections,
                 [&](const auto& item) { return now - item.second.update_time >= kMirrorRetention; });
   if (source.connections.empty()) sources_.erase(update.source_id);

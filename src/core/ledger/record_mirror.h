@@ -3,9 +3,9 @@
 // Another gateway keeps a copy of each gateway's slots in memory. It is the only recent copy of a connection's counts
 // if the host is lost together with both endpoints.
 
+#include <functional>
 #include <map>
 #include <mutex>
-#include <unordered_map>
 
 #include "core/ledger/ledger_entry.h"
 
@@ -19,19 +19,24 @@ struct MirrorUpdate {
   std::vector<LedgerEntry> entries;
 };
 
+/// What a reader last saw of each slot. If it is empty, the reader has seen none.
+using SlotStamps = std::vector<std::uint64_t>;
+/// Returns the entries of the used slots that have changed since `stamps`, and updates those.
+using SlotReader = std::function<std::vector<LedgerEntry>(SlotStamps& stamps)>;
+
 /// Selects the entries that a RecordMirror lacks. Not thread-safe.
 class MirrorSource {
  public:
   explicit MirrorSource(std::uint64_t source_id) : source_id_(source_id) {}
 
-  /// `slot_entries` has every used slot. Returns nothing if the mirror has no entry and needs none.
-  [[nodiscard]] std::optional<MirrorUpdate> create_update(std::vector<LedgerEntry> slot_entries, Timestamp now);
+  /// Returns nothing if the mirror has no entry and needs none.
+  [[nodiscard]] std::optional<MirrorUpdate> create_update(const SlotReader& read_changed_entries, Timestamp now);
   /// Makes the next update complete, for another mirror or after a failed transfer.
   void request_full_update() { full_update_time_ = Timestamp::min(); }
 
  private:
   std::uint64_t source_id_;
-  std::unordered_map<ConnectionId, std::pair<WireBytes, std::uint64_t>> sent_versions_;  // Since the last full update.
+  SlotStamps stamps_;
   Timestamp full_update_time_ = Timestamp::min();
   Timestamp idle_time_ = Timestamp::min();
 };
@@ -52,6 +57,7 @@ class RecordMirror {
   struct Source {
     std::map<ConnectionKey, MirroredConnection> connections;
     Timestamp update_time;
+    Timestamp cleanup_time = Timestamp::min();
   };
 
   std::mutex mutex_;

@@ -254,11 +254,18 @@ std::vector<LedgerEntry> SlotCollector::take_urgent_entries() {
   return entries;
 }
 
-std::vector<LedgerEntry> SlotCollector::read_slot_entries() const {
+std::vector<LedgerEntry> SlotCollector::read_slot_entries(SlotStamps& stamps) const {
   std::vector<LedgerEntry> entries;
-  entries.reserve(count_used_slots());
+  stamps.resize(states_.size());
   const std::scoped_lock lock(collect_mutex_);
-  for (std::size_t index = 0; index < states_.size(); ++index) append_slot_entry(index, entries);
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    const SlotState state = states_[index];
+    if (state == SlotState::free) continue;
+    // Taken before the entry, so that a write in between is read again next time.
+    const std::uint64_t stamp = (table_.get_slots()[index].get_write_count() << 32) ^
+                                (version_offsets_[index].amount << 2) ^ (state == SlotState::open ? 1 : 2);
+    if (std::exchange(stamps[index], stamp) != stamp) append_slot_entry(index, entries);
+  }
   return entries;
 }
 

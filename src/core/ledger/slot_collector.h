@@ -7,6 +7,7 @@
 #include "core/ledger/ledger_config.h"
 #include "core/ledger/ledger_sink.h"
 #include "core/ledger/process_totals.h"
+#include "core/ledger/record_mirror.h"
 #include "core/ledger/slot_table.h"
 
 namespace vuora {
@@ -36,8 +37,8 @@ class SlotCollector final : public LedgerSink {
 
   /// Returns the entries of the slots that have requested an upload since the last call.
   [[nodiscard]] std::vector<LedgerEntry> take_urgent_entries();
-  /// Returns the entry of every used slot.
-  [[nodiscard]] std::vector<LedgerEntry> read_slot_entries() const;
+  /// See SlotReader.
+  [[nodiscard]] std::vector<LedgerEntry> read_slot_entries(SlotStamps& stamps) const;
 
   [[nodiscard]] Minute get_minute() const { return table_.get_minute(); }
   [[nodiscard]] LedgerTotals get_totals() const;

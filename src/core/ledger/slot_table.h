@@ -18,6 +18,10 @@ class SharedSlot {
   void write_gateway_record(const GatewayRecord& record) { gateway_record_.write_value(record); }
   void write_client_record(const ClientRecord& record) { client_record_.write_value(record); }
 
+  /// Returns a number that differs after each change of the slot's records or account.
+  [[nodiscard]] std::uint64_t get_write_count() const {
+    return gateway_record_.get_write_count() + client_record_.get_write_count() + account_.get_write_count();
+  }
   /// Returns nothing if the slot is not in use.
   [[nodiscard]] std::optional<LedgerEntry> read_entry(Minute minute, RecordOrigin origin) const;
 

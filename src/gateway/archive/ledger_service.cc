@@ -293,7 +293,9 @@ void LedgerService::store_mirror_update(MirrorUpdate update) {
 
 void LedgerService::handle_mirror_interruption() { components_->ledger.handle_mirror_interruption(); }
 
-std::vector<LedgerEntry> LedgerService::read_slot_entries() const { return components_->ledger.read_slot_entries(); }
+std::vector<LedgerEntry> LedgerService::read_slot_entries(SlotStamps& stamps) const {
+  return components_->ledger.read_slot_entries(stamps);
+}
 
 LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_totals(); }
 

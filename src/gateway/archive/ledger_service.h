@@ -42,7 +42,7 @@ class LedgerService {
   [[nodiscard]] bool store_peer_entries(std::vector<LedgerEntry> entries);
   void store_mirror_update(MirrorUpdate update);
   void handle_mirror_interruption();
-  [[nodiscard]] std::vector<LedgerEntry> read_slot_entries() const;
+  [[nodiscard]] std::vector<LedgerEntry> read_slot_entries(SlotStamps& stamps) const;
   /// Returns the current sum over the connections that this process opened. Performs no I/O, nor does get_health.
   [[nodiscard]] LedgerTotals get_totals() const;
   [[nodiscard]] LedgerHealth get_health() const;

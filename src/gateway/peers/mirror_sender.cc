@@ -77,7 +77,7 @@ Timestamp MirrorSender::send_update(Timestamp now) {
   }
   replace_removed_mirror();
   std::optional<MirrorUpdate> update;
-  if (connection_ || fleet_.get_member_count() > 1) update = source_.create_update(read_slot_entries_(), now);
+  if (connection_ || fleet_.get_member_count() > 1) update = source_.create_update(read_slot_entries_, now);
   if (update && candidates_.empty()) {
     candidates_ = sample_candidates();
     if (candidates_.empty()) return handle_missing_mirror(now);

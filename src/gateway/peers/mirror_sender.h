@@ -10,8 +10,6 @@ namespace vuora {
 /// to another if that one fails. Once no such gateway has answered, it also keeps a mirror on the local host.
 class MirrorSender {
  public:
-  using SlotReader = std::function<std::vector<LedgerEntry>()>;
-
   enum class MirrorHost : std::uint8_t { other, local };
 
   /// Calls `handle_interruption` when a mirror may take this gateway for lost. Both callbacks must be thread-safe.

@@ -14,7 +14,8 @@ class PeerLedgerTest : public LedgerFixture {
   void run_both_gateways(Duration duration) {
     for (; duration > 0s; duration -= kMirrorUpdateInterval) {
       advance_time(kMirrorUpdateInterval, kMirrorUpdateInterval);
-      last_update_ = source_.create_update(ledger_->read_slot_entries(), now_.monotonic);
+      last_update_ = source_.create_update([this](SlotStamps& stamps) { return ledger_->read_slot_entries(stamps); },
+                                           now_.monotonic);
       if (last_update_ && !is_host_lost_) peer_.store_mirror_update(*last_update_, now_.monotonic);
       // MirrorSender reports the first update that fails after one has succeeded.
       if (!std::exchange(was_host_lost_, is_host_lost_) && is_host_lost_) ledger_->handle_mirror_interruption();
@@ -114,7 +115,8 @@ TEST_F(PeerLedgerTest, ConnectionStaysOpenAfterItsMirrorWasCutOff) {
   is_host_lost_ = false;
   run_both_gateways(12s);
   LedgerContents contents = read_peer_log();
-  for (const LedgerEntry& entry : ledger_->read_slot_entries()) contents[entry.get_key()].add_entry(entry);
+  SlotStamps stamps;
+  for (const LedgerEntry& entry : ledger_->read_slot_entries(stamps)) contents[entry.get_key()].add_entry(entry);
   const LedgerTotals totals = derive_totals(contents.at({7, 1}).get_latest_entry(now_.wall));
   EXPECT_EQ(totals.incomplete_record_count, 0);
   EXPECT_EQ(read_archived_totals().open_record_count, 1);

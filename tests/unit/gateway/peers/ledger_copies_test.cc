@@ -48,6 +48,7 @@ class LedgerCopiesTest : public testing::Test {
   }
 
   static std::vector<LedgerEntry> create_entries() { return {make_entry(make_gateway_record(1), RecordOrigin::live)}; }
+  static std::vector<LedgerEntry> read_slot_entries(SlotStamps& /*stamps*/) { return create_entries(); }
 
   TemporaryDirectory directory_;
   std::optional<PolicyStore> policy_;
@@ -68,7 +69,7 @@ TEST_F(LedgerCopiesTest, ClientRecordIsReturnedOnceItsGatewayAnswers) {
 
 TEST_F(LedgerCopiesTest, AnotherGatewayReplacesAFailedMirror) {
   std::atomic<bool> is_interrupted = false;
-  const MirrorSender sender(fleet_, *policy_, create_entries, [&] { is_interrupted = true; });
+  const MirrorSender sender(fleet_, *policy_, read_slot_entries, [&] { is_interrupted = true; });
   ASSERT_TRUE(wait_until([&] { return peers_[0].request_count > 1 || peers_[1].request_count > 1; }));
   const std::size_t mirror_index = peers_[0].request_count > 1 ? 0 : 1;
   peers_[mirror_index].server.reset();
@@ -77,7 +78,7 @@ TEST_F(LedgerCopiesTest, AnotherGatewayReplacesAFailedMirror) {
 }
 
 TEST_F(LedgerCopiesTest, AnotherGatewayReplacesAMirrorThatLeftTheFleet) {
-  const MirrorSender sender(fleet_, *policy_, create_entries, [] {});
+  const MirrorSender sender(fleet_, *policy_, read_slot_entries, [] {});
   ASSERT_TRUE(wait_until([&] { return peers_[0].request_count > 1 || peers_[1].request_count > 1; }));
   const GatewayId mirror_id = peers_[0].request_count > 1 ? 0 : 1;
   std::vector<FleetMember> members = fleet_.get_members();
@@ -150,7 +151,7 @@ class TwoHostLedgerCopiesTest : public LedgerCopiesTest {
 
 TEST_F(TwoHostLedgerCopiesTest, OtherHostBecomesAMirrorOnceItAnswers) {
   remote_peer_.is_failing = true;
-  const MirrorSender sender(two_host_fleet_, *policy_, create_entries, [] {});
+  const MirrorSender sender(two_host_fleet_, *policy_, read_slot_entries, [] {});
   ASSERT_TRUE(wait_until([&] { return peers_[0].entry_count + peers_[1].entry_count > 0; }));
   remote_peer_.is_failing = false;
   EXPECT_TRUE(wait_until([&] { return remote_peer_.entry_count > 0; }));
