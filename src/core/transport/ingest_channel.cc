@@ -27,7 +27,10 @@ constexpr Duration kIngestStreamStallTimeout = 30ms;
 constexpr Duration kFirstIngestProbeInterval = 200ms;
 constexpr Duration kMaxIngestProbeInterval = 10s;
 /// After a cut, the channel must recover before the desktop replaces its connection.
-constexpr Duration kMaxOutageProbeBackoff = 100ms;
+constexpr Duration kOutageProbeBackoff = 100ms;
+/// A longer silence is a failure or an overload, in which the heartbeats find its end, and probes only add load.
+constexpr Duration kMaxIngestCutDuration = 500ms;
+constexpr Duration kMaxOutageProbeBackoff = 2s;
 /// The stream is probed together with this one of the probes that have had no answer.
 constexpr int kStreamProbeIndex = 2;
 constexpr int kLossyStreamProbeIndex = 6;
@@ -338,7 +341,9 @@ void IngestChannel::handle_timeout() {
       send_record(IngestRecordType::probe, 0, {}, {});
     }
     const Duration elapsed_time = now_ - probe_start_time_;
-    const Duration max_backoff = has_datagram_path() ? kMaxOutageProbeBackoff : kMaxIngestProbeInterval;
+    const Duration outage_backoff =
+        std::clamp(elapsed_time - kMaxIngestCutDuration, kOutageProbeBackoff, kMaxOutageProbeBackoff);
+    const Duration max_backoff = has_datagram_path() ? outage_backoff : kMaxIngestProbeInterval;
     probe_time_ = now_ + get_probe_timeout() + std::min(is_lossy() ? elapsed_time / 4 : elapsed_time, max_backoff);
   }
   if (now_ >= acknowledgment_time_) send_datagram({}, {}, 0, std::nullopt);

@@ -390,11 +390,12 @@ class ConnectionSet {
     const bool is_relaxed =
         (probes_.poll_relaxation(is_probing, now) && is_fleet_at_risk && !is_closing) || is_overloaded;
     Duration paced_interval = is_relaxed ? ProbePacer::kMaxInterval : probes_.get_base_interval();
+    const Duration overload_interval = is_overloaded ? compute_overload_interval() : Duration{};
     // An answering gateway is the reference for a silent one, so the gaps in its echoes must stay tolerated.
     if (is_overloaded) {
       paced_interval = find_connection(&Connection::is_responsive) != nullptr
-                           ? std::clamp(overload_.get_tolerance(), paced_interval, kOverloadProbeInterval)
-                           : kOverloadProbeInterval;
+                           ? std::clamp(overload_.get_tolerance(), paced_interval, overload_interval)
+                           : overload_interval;
     }
     const bool has_working_primary = primary != nullptr && primary->reaches_counterpart();
     const bool is_probing_all = is_probing && (is_closing || !has_working_primary || needs_probes(*primary));
@@ -408,9 +409,9 @@ class ConnectionSet {
       Duration interval = get_primary_heartbeat_interval(connection.get_echoes().get_round_trip(), assigned_interval);
       if (has_overdue_echo) interval = std::max(kReferenceHeartbeatInterval, paced_interval);
       if (has_working_primary && &connection != primary) interval = standby_interval;
-      if (is_overloaded && &connection == primary) interval = kOverloadProbeInterval;
+      if (is_overloaded && &connection == primary) interval = overload_interval;
       if (is_overloaded && &connection != primary)
-        interval = has_working_primary ? standby_interval : kStandbyHeartbeatInterval;
+        interval = std::max(has_working_primary ? standby_interval : kStandbyHeartbeatInterval, overload_interval);
       const bool is_probed = is_probing_all || connection.is_overdue() || !connection.get_echoes().has_echoed();
       // Only repeated probes distinguish lost datagrams from a failure. A gateway that answers late needs none.
       const EchoMonitor& echoes = connection.get_echoes();
@@ -441,7 +442,7 @@ class ConnectionSet {
   // Promise 5 covers an access link with this much queue.
   static constexpr Duration kMaxAccessQueueDelay = 250ms;
   // No end sends heartbeats less often at rest.
-  static constexpr Duration kOverloadProbeInterval = 470ms;
+  static constexpr Duration kMinOverloadInterval = 470ms;
   // Keeps a connection through a brief disagreement between the two ends.
   static constexpr Duration kReleaseDelay = 1s;
   // Limits the handshakes that a session costs a full fleet.
@@ -492,6 +493,18 @@ class ConnectionSet {
     connection.get_echoes().record_lateness(lateness, kIsClient ? delay - kMaxAccessQueueDelay : Duration{}, now);
     update_common_lateness(now);
     for (Connection& other : *this) other.get_echoes().set_tolerance(overload_.get_tolerance());
+  }
+
+  /// Returns the heartbeat interval in an overload. With about one heartbeat under way, the ends offer a fleet less the
+  /// further it is behind. A gateway still gets three within its idle timeout.
+  [[nodiscard]] Duration compute_overload_interval() const {
+    std::optional<Duration> silence;
+    for (const Connection& connection : *this) {
+      if (connection.is_established() && connection.get_echoes().has_echoed())
+        silence = std::min(silence.value_or(Duration::max()), connection.get_echoes().get_silence());
+    }
+    return std::clamp(std::max(overload_.get_lateness(), silence.value_or(0s)), kMinOverloadInterval,
+                      kMaxStandbyHeartbeatInterval);
   }
 
   /// Takes the lateness that two gateways share, or that of the only one.
