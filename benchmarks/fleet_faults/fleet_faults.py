@@ -22,7 +22,8 @@ from fleet import Gateway
 from kernel_network import ISOLATION_PREFIX
 
 REST_DURATION_S = 6
-REST_TIMEOUT_S = 40
+# Sessions return their standbys to a restored gateway over about 55 s.
+REST_TIMEOUT_S = 70
 MAX_REST_DIAL_RATE = 1 / 200  # For each session and second.
 # A recovered fleet may use this much more CPU time than before, because a few seconds of either vary.
 REST_CPU_TOLERANCE = 1.25
