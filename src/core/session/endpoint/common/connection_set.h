@@ -411,7 +411,7 @@ class ConnectionSet {
       if (has_working_primary && &connection != primary) interval = standby_interval;
       if (is_overloaded && &connection == primary) interval = overload_interval;
       if (is_overloaded && &connection != primary)
-        interval = std::max(has_working_primary ? standby_interval : kStandbyHeartbeatInterval, overload_interval);
+        interval = has_working_primary ? standby_interval : kStandbyHeartbeatInterval;
       const bool is_probed = is_probing_all || connection.is_overdue() || !connection.get_echoes().has_echoed();
       // Only repeated probes distinguish lost datagrams from a failure. A gateway that answers late needs none.
       const EchoMonitor& echoes = connection.get_echoes();
@@ -496,7 +496,7 @@ class ConnectionSet {
   }
 
   /// Returns the heartbeat interval in an overload. With about one heartbeat under way, the ends offer a fleet less the
-  /// further it is behind. A gateway still gets three within its idle timeout.
+  /// further it is behind. A longer interval would miss promise 5's 2 s after a pause.
   [[nodiscard]] Duration compute_overload_interval() const {
     std::optional<Duration> silence;
     for (const Connection& connection : *this) {
@@ -504,7 +504,7 @@ class ConnectionSet {
         silence = std::min(silence.value_or(Duration::max()), connection.get_echoes().get_silence());
     }
     return std::clamp(std::max(overload_.get_lateness(), silence.value_or(0s)), kMinOverloadInterval,
-                      kMaxStandbyHeartbeatInterval);
+                      kStandbyHeartbeatInterval);
   }
 
   /// Takes the lateness that two gateways share, or that of the only one.
