@@ -492,11 +492,12 @@ class SessionConnections : public Interface {
   }
 
   void send_handovers(Timestamp now) {
-    // Gateways that are late together have not failed, and each backup costs a disk sync and an upload to the archive.
-    const bool is_overloaded = connections_.get_policy().is_fleet_overloaded(now);
+    // Gateways that are late together have not failed, and the backups of a large fleet would overload its one archive.
+    const DialPolicy& policy = connections_.get_policy();
+    const bool is_overloaded = policy.is_fleet_overloaded(now);
     for (Connection& connection : connections_) {
       if (!connection.is_established() && connection.get_phase() != ConnectionPhase::closing) continue;
-      if (is_closing() || (connection.get_echoes().has_other_echo() && !is_overloaded))
+      if (is_closing() || policy.is_fleet_small() || (connection.get_echoes().has_other_echo() && !is_overloaded))
         back_up_records(connection, now);
     }
     for (Connection& connection : connections_) {
