@@ -51,8 +51,53 @@ became late at about 28,000, against 15,000 to 25,000 before, on hosts that diff
 | Last picture, s; sessions over 10 s | 14.7, 12.8, 12.9; 1,707, 39, 45 | **14.3, 15.9, 13.5;** 24, 13, 8 |
 | Its dials for each session | 10.8; 9.3; 8.9 | 6.8; 6.8; 6.8 |
 
-The pause costs more after 5 s, perhaps because the standbys are replaced later. That was not traced, nor was the restart's tail.
-With 30,000 sessions, the logins passed in one run of three, on 20 cores on average. In the others about 1,600 were late, against 3,500 to 19,900 before.
+The next section traces the pause's cost and the restart's tail. With 30,000 sessions, the logins passed in one run of three, on 20 cores on average. In the others about 1,600 were late, against 3,500 to 19,900 before.
+
+## The restart's tail, and the pause's cost
+
+These are single runs of 4,200 to 6,000 sessions on six shared Xeon cores, which are about as busy as 32 with 25,000.
+
+**Two ends got out of step.** Gateways die some milliseconds apart, so one end often has one more failed dial than the other. They then found different
+gateways. After 4 s each began its walk, which dials the gateway that it has dialled longest ago, and the overload's hold blocked the top-ranked one
+that both would have chosen. The same walk made ends that were already at one gateway dial a second, because it ignored the time for meeting.
+
+**The archive paid for a pause.** Each end queued a backup of its records when an echo was overdue, and handed it over when the fleet ran again.
+I first took the database's load for the upload of each minute.
+
+| Change | Gain by itself |
+| --- | --- |
+| After a restart, an end dials nothing for the meeting time plus four times its lateness, and then the top-ranked gateway | Resuming handshakes 12,400 and 20,600 became 8,400, which is the least. The last picture came after 4.0 s, against 12.7 and 22.7. A later run with 30% of stolen time still took 21 s. |
+| In a large fleet, a backup needs another gateway's echo, and no overload | The gateways' cores from 5 s after a pause: 1.45 to 2.0 became 1.29, at a rest of 1.1 to 1.3 |
+| The mirror reads only the slots that have changed | Its thread takes a third of the time at rest: 4% of a gateway's, from 11% |
+| Heartbeats slow to 1 s with the fleet's lateness, and ingest probes back off after 500 ms | A starved fleet is offered 64,000 datagrams a second in place of 109,000, with a limit of 3 s. That limit missed promise 5 after a pause of 6 s. |
+
+The rule for backups first applied to small fleets too. Two simulated tests then broke `fair_share`, one of them by holding a slow observer at a third of its
+link. The backups are only a few bytes there, so the estimator probably depends on their timing. That was not traced.
+
+## Half of the CPU time
+
+**A fleet of static screens collapses when its gateways get under about 80% of their CPU time.** Their whole cost is heartbeats, so they have nothing to shed.
+At 100 ms of lateness all ends probe, which offers four times the datagrams of rest, and then dial. The scheduler gives each thread an equal part, so
+handshakes took 62% of the time and the workers 13%. The sockets did not overflow: they held many seconds of heartbeats, which were answered in order.
+
+| Design, with 5,000 sessions on 10 gateways that share one core or two thirds of it | Handshakes | Sessions that moved |
+| --- | --- | --- |
+| The budget alone, on one core; three runs | 60,000 to 66,000 | 680 to 1,670 |
+| The workers' backlog counts as spent budget, so dials are refused | 33,000, and 72,000 refusals, which took 37% of the time | 560 |
+| No connection is accepted while a worker is 100 ms behind | 17,000. The kernel's backlog overflowed, which clients take for an outage. | 1,420 |
+| The same, with the slower heartbeats | 19,000 | 1,760 |
+
+None recovered within 12 s, so neither was kept. The second also ran with 21,000 sessions on a dedicated 32-core VM, once in each variant:
+
+| Variant | Pause: sessions that moved | Restart: median picture, s; dials |
+| --- | --- | --- |
+| The changes of the previous section | 17 | 21.6; 8.3 |
+| With deferred connections | 3 | 21.4; 8.8 |
+| The rig's threads of ends at nice -10 | 1,137 | 12.9; 11.3 |
+| Both | 707 | 17.2; 12.6 |
+
+All four saturated the machine for the 40 s after the restart, with the ends 3 to 6 s late, and some sessions had no picture after 30 s. A better weight for the ends only
+moves the shortage to the gateways. The next design to try is a gateway that assigns longer heartbeat intervals before it is late, and discards stale heartbeats unread.
 
 ## What failed
 
