@@ -47,6 +47,7 @@ class DesktopControl final : public SessionEndpoints::Observer {
   [[nodiscard]] VideoFlow* get_flow() const { return flow_.get(); }
   void record_datagram(const SocketAddress& source, Timestamp now) { health_.record_datagram(source, now); }
   [[nodiscard]] bool has_stalled_stream(Timestamp now) const { return health_.has_stalled_stream(now); }
+  [[nodiscard]] bool has_lossy_stream(Timestamp now) const { return health_.has_lossy_stream(now); }
   [[nodiscard]] bool has_standby() const { return heartbeat_ && heartbeat_->has_standby; }
 
  private:

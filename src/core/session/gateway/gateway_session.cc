@@ -260,7 +260,8 @@ void GatewaySession::run_periodic_checks(Timestamp now) {
   endpoints_.check_access(now);
   endpoints_.send_membership();
   control_.update_account(now);
-  if (VideoFlow* const flow = get_flow()) flow->update_bottleneck(control_.has_stalled_stream(now), now);
+  if (VideoFlow* const flow = get_flow())
+    flow->update_bottleneck(control_.has_stalled_stream(now), control_.has_lossy_stream(now), now);
   control_.request_move_if_needed(now);
 }
 

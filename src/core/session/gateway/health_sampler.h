@@ -21,6 +21,8 @@ class HealthSampler {
   [[nodiscard]] GatewayHealth describe_health(Timestamp now) const;
   /// Returns whether the desktop's stream is silent, or has recently stalled for long enough to lose frames.
   [[nodiscard]] bool has_stalled_stream(Timestamp now) const;
+  /// Returns whether the desktop's connection has just lost or delayed a packet.
+  [[nodiscard]] bool has_lossy_stream(Timestamp now) const { return now < stream_test_end_time_; }
   [[nodiscard]] bool is_on_busy_gateway() const { return is_active_ && !needs_extra_samples(); }
   /// Submits a sample if one is due. It needs no timer, because heartbeats call it.
   void poll_sample(const SessionEndpoints& endpoints, Timestamp now) {

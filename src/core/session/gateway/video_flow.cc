@@ -79,6 +79,10 @@ void append_notice(std::vector<LossNotice>& notices, const LossNotice& notice) {
   }
 }
 
+bool is_expiry_or_its_effect(std::optional<LossReason> reason) {
+  return reason == LossReason::deadline_expired || reason == LossReason::reference_lost;
+}
+
 }  // namespace
 
 VideoFlow::VideoFlow(ShardContext& context, EndpointStream& desktop, ClientConnection& connection,
@@ -194,6 +198,7 @@ void VideoFlow::handle_desktop_loss(const LossNotice& notice, Timestamp now) {
   const bool is_empty_tick =
       notice.reason == LossReason::encoder_skipped || notice.reason == LossReason::encoder_dropped;
   notices_.add_notice(notice, monitors_ && is_empty_tick ? now + kNoticeBatchDelay : now);
+  bottleneck_signals_.has_unsent_frames |= is_expiry_or_its_effect(notice.reason);
   if (notice.reason == LossReason::encoder_skipped || notice.get_end_index() <= next_frame_index_) return;
   if (monitors_) {
     monitors_->handle_desktop_loss(notice, now);
@@ -392,6 +397,7 @@ void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
   if (transfer.loss_reason == LossReason::deadline_expired && transfer.dequeue_time > transfer.enqueue_time) {
     bottleneck_signals_.has_late_frames = true;
   }
+  bottleneck_signals_.has_unsent_frames |= is_expiry_or_its_effect(transfer.loss_reason);
   GatewayCounters& counters = context_.counters;
   if (transfer.loss_reason) ++counters.discarded_frame_counts[*transfer.loss_reason];
   // A fragment that the client reported lost may still arrive, reordered or as a duplicate.
@@ -664,7 +670,7 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   }
 }
 
-void VideoFlow::update_bottleneck(bool has_stalled_ingest, Timestamp now) {
+void VideoFlow::update_bottleneck(bool has_stalled_ingest, bool has_lossy_ingest, Timestamp now) {
   const PathStatus& path = connection_.get_path().get_status();
   const Traffic overflowed = connection_.get_gateway_record().transport.confirmed.overflowed;
   const std::optional<FrameIndex> late_index = connection_.get_client_status().newest_late_index;
@@ -690,7 +696,12 @@ void VideoFlow::update_bottleneck(bool has_stalled_ingest, Timestamp now) {
     for (const Bottleneck bottleneck : std::exchange(silent_seconds_, {})) {
       connection_.record_bottleneck(was_paused ? Bottleneck::client : bottleneck);
     }
-    if (has_stalled_ingest && bottleneck_ != Bottleneck::gateway_cpu) bottleneck_ = Bottleneck::desktop_link;
+    // Heartbeats in datagrams pass a stream that stalls.
+    const bool is_unexplained = bottleneck_ == Bottleneck::encoder || bottleneck_ == Bottleneck::none;
+    if ((has_stalled_ingest && bottleneck_ != Bottleneck::gateway_cpu) ||
+        (has_lossy_ingest && signals.has_unsent_frames && is_unexplained)) {
+      bottleneck_ = Bottleneck::desktop_link;
+    }
     connection_.record_bottleneck(bottleneck_);
   }
   if (now >= resume_deadline_) {

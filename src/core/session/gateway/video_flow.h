@@ -53,7 +53,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   /// Adds the demand and the client's reports of the last `interval` to `load`.
   void collect_load(ShardLoad& load, Duration interval);
   /// Records what limited the picture. Call it once a second.
-  void update_bottleneck(bool has_stalled_ingest, Timestamp now);
+  void update_bottleneck(bool has_stalled_ingest, bool has_lossy_ingest, Timestamp now);
   void collect_status(SessionStatus& status) const;
 
   /// Applies the `max_rate` of the session's tokens to the forecasts and targets.

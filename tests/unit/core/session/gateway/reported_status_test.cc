@@ -72,6 +72,18 @@ TEST_F(ReportedStatusTest, StalledIngestIsNotAnIdleEncoder) {
   EXPECT_EQ(get_session_status().bottleneck, Bottleneck::encoder);
 }
 
+TEST_F(ReportedStatusTest, StreamThatStallsBesideWorkingDatagramsCountsAsDesktopLink) {
+  desktop_.frame_sizes = {10'000};
+  fleet_.run_for(2s);
+  const std::uint32_t encoder_seconds = get_seconds(Bottleneck::encoder);
+  for (int stall_index = 0; stall_index < 10; ++stall_index) {
+    desktop_.stall_streams(0, 300ms);
+    fleet_.run_for(1s);
+  }
+  EXPECT_LE(get_seconds(Bottleneck::encoder) - encoder_seconds, 2);
+  EXPECT_GE(get_seconds(Bottleneck::desktop_link), 8);
+}
+
 TEST_F(ReportedStatusTest, LedgerCountsStalledIngestAsDesktopLink) {
   desktop_.is_link_down = true;
   fleet_.run_for(2s);
