@@ -54,6 +54,9 @@ class CongestionController {
   virtual void set_unresponsive(bool /*is_unresponsive*/) {}
   /// Call when a recovery frame has failed, and the budget would make the next one late too.
   virtual void handle_failed_recovery(WireRate /*uplink_share*/, Timestamp /*now*/) {}
+  /// Call when recovery frames keep losing datagrams on a path that is too long for a retransmission. The next one has
+  /// `size`, and may take `duration`.
+  virtual void spread_recovery_frame(WireBytes /*size*/, Duration /*duration*/, Timestamp /*now*/) {}
   /// Sets the rate of the gateway's own uplink. Call before activate_path.
   virtual void set_uplink_rate(WireRate /*rate*/) {}
   /// Sets the downstream queue that a client of the same network has recently reported, if any.

@@ -141,6 +141,14 @@ void RateController::handle_failed_recovery(WireRate uplink_share, Timestamp now
   update_decision(delays_.get_queue_delay());
 }
 
+void RateController::spread_recovery_frame(WireBytes size, Duration duration, Timestamp now) {
+  // A policer whose bucket is smaller than a fixed keyframe drops the tail of each, which looks like a burst of loss.
+  if (!is_unresponsive_) return;
+  spread_rate_ = std::max({size / duration, delivery_rate_.get_rate() * 2, kMinResumeLinkRate});
+  spread_end_time_ = now + size / spread_rate_;
+  update_decision(delays_.get_queue_delay());
+}
+
 void RateController::forget_congestion() {
   backlog_.forget_congestion();
   // A full queue or a policer also looks like an MTU black hole, so cuts for loss are undone only gradually.
@@ -318,6 +326,7 @@ void RateController::update_decision(Duration queue_delay) {
   update_rates(queue_delay);
   decision_.max_in_flight_size.reset();
   if (is_unresponsive_) backlog_.update_decision(decision_);
+  if (report_time_ < spread_end_time_) decision_.pacing_rate = std::min(decision_.pacing_rate, spread_rate_);
 }
 
 void RateController::update_rates(Duration queue_delay) {

@@ -21,6 +21,7 @@ class RateController final : public CongestionController {
   void handle_feedback_timeout(Duration excess_delay) override;
   void forget_congestion() override;
   void handle_failed_recovery(WireRate uplink_share, Timestamp now) override;
+  void spread_recovery_frame(WireBytes size, Duration duration, Timestamp now) override;
   void set_uplink_rate(WireRate rate) override { peak_.set_uplink_rate(rate); }
   void set_network_queue(const std::optional<QueueReport>& report) override { network_queue_ = report; }
   void set_unresponsive(bool is_unresponsive) override;
@@ -51,6 +52,8 @@ class RateController final : public CongestionController {
   bool has_capacity_fallen_ = false;  // The peak rate is far below its maximum, and other flows did not cause that.
   double volatility_ = 0;
   Timestamp report_time_;
+  WireRate spread_rate_;  // Limits the pacing rate until `spread_end_time_`.
+  Timestamp spread_end_time_ = Timestamp::min();
   double excess_probe_loss_count_ = 0;  // Beyond what random loss explains.
   std::optional<QueueReport> network_queue_;
   RateMeter delivery_rate_;

@@ -288,6 +288,10 @@ void PathSender::start_frame(Frame frame, WireRate uplink_share, Timestamp now) 
     controller_->handle_failed_recovery(uplink_share, now);
     update_status();
   }
+  if (frame.recovery_attempt > 2 && status_.newest_incomplete_index && status_.min_round_trip > send_budget / 2) {
+    controller_->spread_recovery_frame(estimate_frame_size(frame.body.size()), send_budget / 2, now);
+    update_status();
+  }
   writer_.record_frame_start(frame, now);
   frames_.start_frame(std::move(frame), uplink_share, now);
 }

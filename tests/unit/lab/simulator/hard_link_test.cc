@@ -136,5 +136,18 @@ TEST(HardLinkTest, BurstParitySparesLightFlowsTheRoundTrip) {
   EXPECT_LT(summary["traffic"][0]["wire_per_payload"].get<double>(), 4);
 }
 
+TEST(HardLinkTest, FixedKeyframeCrossesADistantPolicerWithASmallerBucket) {
+  const SimulatedRun run(R"(
+    duration_s = 8
+    [[groups]]
+    name = "users"
+    session_count = 3
+    trace = "traces/call_center.csv"
+    adaptive = false
+    keyframe_bytes = 40000
+    link = { capacity_mbps = 100, policer_mbps = 15, policer_burst_kb = 20, delay_ms = 130 })");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace vuora
