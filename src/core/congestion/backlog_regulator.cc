@@ -15,7 +15,6 @@ namespace {
 constexpr Duration kWindowQueueDelay = 14ms;
 /// A longer queue is more than other flows' frames, so it also lowers a share that the flow does not use.
 constexpr Duration kStandingQueueDelay = 40ms;
-constexpr double kUsedShareFraction = 0.7;
 
 // The arrival rate.
 
@@ -109,7 +108,7 @@ void BacklogRegulator::add_report(const DeliveryReport& report, const DelayEstim
     share_ = decision.budget;
     slow_start_end_time_ = now + kPeakSearchDuration;
   }
-  const bool is_share_used = sent_rate > share_ * kUsedShareFraction;
+  const bool is_share_used = sent_rate > share_ * kLimitedFraction;
   const bool has_whole_link = share_ > std::exchange(peak_rate_, decision.peak_rate) * (1 - kLongDrainFraction);
 
   detect_overflow(report.losses, decision);

@@ -25,6 +25,10 @@ inline constexpr WireBytes kMinTimedSize{500};
 inline constexpr WireRate kMinResumeLinkRate = WireRate::from_mbps(4);
 /// Carries a call, a cursor and the smallest keyframe in time.
 inline constexpr WireRate kMinBudget = WireRate::from_mbps(0.35);
+/// A flow that delivers more of a rate may be limited by it.
+inline constexpr double kLimitedFraction = 0.7;
+/// A low-latency encoder's buffer, by which its frames may run ahead of its rate.
+inline constexpr Duration kEncoderBufferDuration = 100ms;
 /// Spans a dozen frames.
 inline constexpr Duration kDeliveryRateWindow = 200ms;
 /// A longer queue beyond the jitter is more than a single frame, so the link is saturated.

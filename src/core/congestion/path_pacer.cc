@@ -1,10 +1,10 @@
 #include "core/congestion/path_pacer.h"
 
+#include "core/congestion/pacing_limits.h"
+
 namespace vuora {
 namespace {
 
-/// A low-latency encoder's buffer, by which its frames may run ahead of its rate.
-constexpr Duration kBudgetDepth = 100ms;
 /// Messages always leave, so without a limit on the debt they could stop the video for good.
 constexpr Duration kMaxBudgetDebt = 100ms;
 /// Background traffic makes up for a wake-up that is this late.
@@ -24,7 +24,7 @@ constexpr Duration kRecoveryPerReport = 1us;
 
 PathPacer::PathPacer(Timestamp now)
     : bucket_(kInitialCapacity, kDepth, now),
-      budget_(kInitialCapacity, kBudgetDepth, now),
+      budget_(kInitialCapacity, kEncoderBufferDuration, now),
       content_(kInitialCapacity, kBackgroundSlack, now),
       link_idle_time_(now) {}
 

@@ -25,8 +25,6 @@ inline constexpr Duration kLongOwnQueue = 16ms;
 inline constexpr Duration kMaxBiasingError = 5ms;
 /// More jitter comes from holds, which empty their queue in each cycle and so do not raise the lowest delay.
 inline constexpr Duration kMaxTargetJitter = 45ms;
-/// A flow that delivers more of a rate may be limited by it.
-inline constexpr double kLimitedFraction = 0.7;
 
 /// What the wire budget loop knows of a path.
 struct BudgetStatus {

@@ -38,7 +38,6 @@ constexpr Duration kUnresponsiveAllowance = 300ms;
 /// Behind a radio's holds, a datagram with this delay has missed a cycle, and a few more would freeze the picture.
 constexpr Duration kMaxHeldDelay = 100ms;
 /// A frame that fills an encoder's buffer must cross the link in time for a smooth picture, after the longest hold.
-constexpr Duration kEncoderBufferDuration = 100ms;
 constexpr Duration kMaxSmoothDelay = 140ms;
 /// A queue that overflows at a shorter delay cannot absorb whole frames.
 constexpr Duration kShortQueue = 7ms;
