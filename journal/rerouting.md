@@ -52,15 +52,80 @@ The limit is the update interval of a steady light session, 150 ms, plus the mar
 A resent frame made a session look attached to its new gateway from that frame's capture, up to 200 ms before the gateway could serve it, and `fair_share`
 counted that time. A send row now says whether its frame was resent, and such rows begin no attachment.
 
-## Why it is off
+## Making it the default
 
-With `reroutes_on_silence`, 45 of the 10,000 seeds from 131000000 break a promise, against 28 before this design. The first 1,500 had shown 1 against 2.
-Nearly all new failures contain a reroute. By clause, they are 10 of `resume_keyframe` (no keyframe follows the reroute or the return), 7 of `failover_cause`
-(most beside a restart of an end) and 5 of `true_reason`. They are not traced. Seed 131004734 is the worst: a session never resumes after a kill.
-In seed 400095 a session is rerouted after its last frame, so no send row shows the move to the checker.
+At first 45 of the 10,000 seeds from 131000000 broke a promise with it, against 28 without. The new failures had few causes.
 
-With it off, five of 30,000 seeds break `resume_keyframe`. In 2000131009059 and 2000131011014 the clause applies 2 s to a cut of a gray failure, and in
-131006430 it ignores the keyframe of a restarted desktop. 2000131013531 and 2000131013561 had failed other clauses before.
+| Cause | Seeds | Change |
+| --- | --- | --- |
+| The session returned from a standby that had died or was cut off, and no keyframe followed | 131002790, 131002870, 131007890 | A return is free of a keyframe only if the new primary has just echoed and has the client's feedback. Otherwise it is a `forced_return`. |
+| Old checkpoints made a gateway that was cut from the client look recovered | 131006319, 131004781 | The desktop probes the client through the suspended gateway. |
+| A cut on the client's side was dated by the update that reported the last delivery | 131009805 | It is dated by the update before. |
+| The session returned to a gray gateway before its verdict | 2000131000536, 2000131004658 | After a late echo or two lost answers, the return waits for 3 s. |
+| The primary validated a client's new address later than the standby | 970000000500047 | A standby refuses a reroute for 1 s after such a change. |
+| The checker applied a fault that began after the session had left, gave one cut of a gray failure 2 s, or ignored a restarted desktop's keyframe | 2000131011014, 2000131009059, 131006430 | Each has a test with a passing and a failing record. |
+| The checker saw no reroute on a trace without static ticks, or to a standby that died before it recorded a frame | 2000131003860, 970000000500173 | The same |
+
+The changes were measured in groups: 33 failing seeds after the first two and the address, 27 after the rest. With the other changes of that day, it was 28, and 127 of the 20,000 from 2000131000000
+against 128. Of 500 seeds each with observers and with monitors, 5 and 8 failed, with it and without.
+
+| Wrong guess | Result |
+| --- | --- |
+| Report the frames of a reroute that the standby never answered as `gateway_failed` | The desktop cannot tell a dead standby from a stalled one, so that was false in two seeds. The reroute caused the loss in both. |
+| Return as soon as the new primary is 45 ms late | That abandoned the keyframe that a long fault requires from it. |
+| Take any late echo for a second fault | A heartbeat's echo is held on purpose, so healthy gateways waited 3 s. Only a probe's counts. |
+| Require three silent probes instead of two, against a policer that passes only the standby's | It costs 15 ms, and seed 2000131004321 still reroutes. |
+| The client had released the suspended gateway as unneeded, in seed 2000131011949 | It was released as failed. The likely cause is one lost heartbeat at a round trip of 550 ms. |
+
+## Real processes
+
+[The manual](../docs/failover.md#measured-times) has the main table. The same three runs gave:
+
+| Case | Result | Obstacle |
+| --- | --- | --- |
+| Light p99 | Over 200 ms in 1 of 3 deaths and 2 of 3 resets | A steady session's update is due only every 150 ms, so 195 ms is the limit without more messages at rest. |
+| Storm flows | Over 550 ms in 2 of 3 deaths and 2 of 3 resets | Their frames in transit expire, and each forced keyframe supersedes the last at a smaller share. |
+| `fair_share` of those flows | Broken in 2 of 3 resets. Simulated, by about a point in 2 of 6 deaths, as without rerouting. | Not traced |
+| 1,000 sessions of one gateway | 160 / 227 ms, 0.2% lose a frame, and the survivors' p99 grows tenfold. Two more runs were invalid. | The rig and four gateways shared 14 cores. Simulated: 128 / 195 ms, no loss, and an unchanged p99. |
+| 60 sessions: five stalls of 40 ms; a stall of all gateways; radio holds | 7, 0 and 0 reroutes; 0, 3 and 0; none | The margin is 5 ms, and the VM's CPUs waited 34 to 82 s for their host in each run of 83 s. |
+| Three gateways that lack CPU time, and a stall | No reroute. 35,282, 34,251 and 36,231 lost frames, against 35,158, 33,943 and 34,059. | Two of the runs were invalid, because the rig was late. |
+| Packets a second of a call-center session at rest, in and out | 109 and 120 to 122, against 108 to 109 and 121 (`benchmarks/packet_count.py`, two runs) | |
+
+In one simulation, 1,000 sessions had a single survivor with one core. It took 486 reroutes before it noticed its lack of CPU time. All sessions lost 42,000 frames against
+54,500 without rerouting, but its own froze for 1.0 s against 0.26 s, and `fair_share` broke. A cap on each worker's reroutes a second is the next thing to measure.
+
+The PSNR of 4K text was 38 to 45 dB before a fault, in the runs in which the encoder had sharpened it by then (8 of 9, and 7 of 9 for version 0.3.0):
+
+| Fault | Lowest PSNR, dB | Time under 30 dB, s | Version 0.3.0 |
+| --- | --- | --- | --- |
+| Drain | Unchanged | 0 | 11 dB; 3.8 to 4.7 s |
+| Reset | 13 | 1.5 to 1.9 | 11 dB; 5.5 to 5.8 s |
+| Silent death | 12 to 13 | 1.3 to 1.8 | 11 dB; 3.7 to 5.2 s |
+
+## Resume times without rerouting
+
+From the fault to a shown keyframe, as the worst of three runs of `scripts/benchmark faults` with real processes on 8-core EPYC VMs. `scenarios/failover.toml` has 80 sessions on four
+loaded gateways with 100 Mbps uplinks, 12 of them on 4 Mbps links with 2% loss.
+
+| Fault | Median resume, ms | Worst, ms |
+| --- | --- | --- |
+| Silent kill | 789 | 837 |
+| Silent kill, with the slow links at 150 ms | 796 | 907 |
+| Cut from clients to gateway | 936 | 1,003 |
+| Cut from gateway to desktops | 796 | 862 |
+| Stalls of 400 ms in every 500 | 1,123 | 1,184 |
+| Stalls of 300 ms in every 1,000 | 1,573 | 1,622 |
+| Stalls of 30 ms in every 100 | 1,780 | 1,825 |
+| Cuts of 150 ms in every 500, on either side and in either direction | 1,141 | 1,205 |
+| 10% loss on the uplink | 1,128 | 1,178 |
+| 50% loss on the uplink | 1,657 | 1,710 |
+| 10% loss on ingest | 1,458 | 2,211 |
+
+| Other case | Result |
+| --- | --- |
+| A cut over the TCP fallback, at 4 Mbps, 2% loss and 40 ms | 1.61 s |
+| Healthy gateways at 300 ms one way | No move |
+| 40 designers on one of two gateways after a rolling restart | 12 Mbps each, 22 s after the other gateway returns |
 
 ## Not built
 
