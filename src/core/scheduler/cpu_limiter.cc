@@ -32,6 +32,10 @@ constexpr double kLowShareFallGain = 0.06;
 constexpr double kLightRiseGain = 0.15;
 /// Pressure beyond this lowers the pacing rate at once, and only until the sockets are read.
 constexpr double kBacklogPressure = 1.2;
+/// With such pressure, reading can take nearly all CPU time. Frames then expire, and recovering from that adds more
+/// input. So if the gateway sends under this fraction of the heavy flows' shares, a low share falls by the next step.
+constexpr double kMaxLivelockSentFraction = 0.5;
+constexpr double kLivelockShareStep = 0.7;
 /// The fewer flows are heavy, the less their share changes the load, so an update takes up to this many steps.
 constexpr double kMaxShareStepCount = 5;
 /// Under overload, the limit is at most this multiple of the sent rate, unless the share already limits frame rates.
@@ -89,7 +93,7 @@ void CpuLimiter::update_limits(const CpuObservation& observation, Timestamp now)
   mean_pressure_ += (pressure - mean_pressure_) * kLoadSampleWeight;
   mean_sent_rate_ = mean_sent_rate_ + (sent_rate - mean_sent_rate_) * kLoadSampleWeight;
   update_session_start_time(worst, now);
-  update_share(flows, pressure, now);
+  update_share(flows, pressure, sent_rate, now);
   if (!share_) {
     rate_limit_ = max_rate_;
     frame_rate_limits_ = {};
@@ -106,7 +110,7 @@ void CpuLimiter::update_limits(const CpuObservation& observation, Timestamp now)
                         .is_limiting = true};
 }
 
-void CpuLimiter::update_share(const FlowMix& flows, double pressure, Timestamp now) {
+void CpuLimiter::update_share(const FlowMix& flows, double pressure, WireRate sent_rate, Timestamp now) {
   if (mean_pressure_ > kOverloadPressure) {
     const WireRate max_share =
         compute_unlimited_share(std::min(mean_sent_rate_ * kMaxUnusedLimitRatio, max_rate_), flows);
@@ -127,7 +131,11 @@ void CpuLimiter::update_share(const FlowMix& flows, double pressure, Timestamp n
       slack > 0 && limits_light_flows
           ? 1 + (kLightRiseGain * slack)
           : std::pow(std::max(1 + ((slack > 0 ? kShareRiseGain : fall_gain) * slack), kMinShareStep), step_count);
-  WireRate share = std::max(*share_ * step, kMinCpuShare * (limits_light_flows ? kMinFrameRate / kFullFrameRate : 1));
+  const bool is_livelocked =
+      std::min(mean_pressure_, pressure) > kBacklogPressure && *share_ <= min_frame_rate_share &&
+      sent_rate < std::max(*share_, kMinCpuShare) * (static_cast<double>(flows.heavy_count) * kMaxLivelockSentFraction);
+  WireRate share = std::max(*share_ * (is_livelocked ? std::min(step, kLivelockShareStep) : step),
+                            kMinCpuShare * (limits_light_flows ? kMinFrameRate / kFullFrameRate : 1));
   // A lower share would not shorten a burst of handshakes.
   if (now < session_start_time_) share = std::max(share, std::min(*share_, min_frame_rate_share));
   share_ = share > compute_unlimited_share(max_rate_, flows) ? std::nullopt : std::optional(share);

@@ -52,7 +52,7 @@ class CpuLimiter {
   [[nodiscard]] bool is_congested(Timestamp now) const;
 
  private:
-  void update_share(const FlowMix& flows, double pressure, Timestamp now);
+  void update_share(const FlowMix& flows, double pressure, WireRate sent_rate, Timestamp now);
   void update_session_start_time(const WorkerLoad& worst, Timestamp now);
 
   WireRate max_rate_;

@@ -51,6 +51,21 @@ TEST_F(CpuLimiterTest, BusyWorkersThatKeepUpLimitNothing) {
   EXPECT_EQ(sessions_.get_limit(), SessionLimiter::kNoLimit);
 }
 
+TEST_F(CpuLimiterTest, SaturatedWorkersThatSendAlmostNothingLowerLightFrameRateWithinASecond) {
+  const auto run_saturated_workers = [&](double sent_fraction) {
+    limiter_ = CpuLimiter(WireRate::from_mbps(9'600));
+    for (int update_index = 0; update_index < 25; ++update_index) {
+      update_limits({.utilization = 1,
+                     .worst = {.saturated_fraction = 1, .input_delay = 10ms},
+                     .sent_rate = limiter_.get_rate_limit() * sent_fraction});
+    }
+  };
+  run_saturated_workers(0.9);
+  EXPECT_EQ(get_limits().light, 0);
+  run_saturated_workers(0.05);
+  EXPECT_EQ(get_limits().light, 15);
+}
+
 TEST_F(CpuLimiterTest, SlightShortageLowersOnlyHeavyFrameRate) {
   run_workers(2.6, 8s);
   EXPECT_EQ(get_limit_mbps(), 9'600);

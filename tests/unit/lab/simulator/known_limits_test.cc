@@ -107,6 +107,22 @@ TEST(KnownLimitsTest, KnownBugCpuShortageBreaksFairShare) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(failures, testing::IsEmpty()), "fair_share: broken");
 }
 
+/// All log in before the gateway has measured their cost. journal/cpu-shortage.md counts the messages that remain.
+TEST(KnownLimitsTest, KnownBugQuarterOfTheCpuTimeFreezesLightSessions) {
+  const SimulatedRun run(R"(
+    duration_s = 4
+    warmup_s = 3
+    cluster = { gateway_core_count = 1, uplink_mbps = 10000 }
+    groups = [
+      { name = "light", session_count = 400, trace = "traces/call_center.csv", cursor_hz = 60 },
+      { name = "video", session_count = 400, trace = "traces/video.csv" },
+      { name = "storm", session_count = 200, trace = "traces/window_drag.csv", adaptive = false, cursor_hz = 60 }])");
+  EXPECT_THAT(run.get_failures(), testing::Contains(testing::HasSubstr("fair_share: broken")));
+  const auto summary = nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
+  const double frame_rate = summary.at("picture").at(0).at("shown_fps");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(frame_rate, 14), "frame_rate");
+}
+
 TEST(KnownLimitsTest, KnownBugSessionsOfSharedLinkGetUnequalRates) {
   const double jain_index = simulate_figure(R"(
     duration_s = 10
