@@ -25,7 +25,7 @@ QUOTA_PERIOD_US = 100_000
 MAX_GAP_S = 0.015
 WARMUP_S = 5
 DURATION_S = 11
-CASES = ("cores", "quota", "stolen", "bad_host", "sessions")
+CASES = ("cores", "quota", "quota_threads", "stolen", "bad_host", "sessions")
 HEADER = ["case", "cores", "shown Mbps", "light fps", "p99 ms", "video fps", "smooth %", "share error %", "broken"]
 
 Restriction = Callable[[contextlib.ExitStack, int], None]
@@ -118,10 +118,13 @@ def main() -> None:
     needed_cores = float(rows[0][1])
     half_count = max(round(needed_cores / 2), 1)
     full_count = math.ceil(needed_cores)
+    few_threads = load_mix(arguments.scale, 2 * full_count)
+    few_threads["cluster"]["thread_count"] = math.ceil(needed_cores / 2)  # As docs/operations.md advises for a quota.
     # Whole cores are exactly half of what a scaled load needs.
     cases: dict[str, tuple[dict[str, Any], Restriction | None]] = {
         "cores": (load_mix(arguments.scale * half_count * 2 / needed_cores, half_count), None),
         "quota": (load_mix(arguments.scale, 2 * full_count), partial(apply_quota, needed_cores / 2)),
+        "quota_threads": (few_threads, partial(apply_quota, needed_cores / 2)),
         "stolen": (load_mix(arguments.scale, full_count), partial(steal_time, 1 - needed_cores / 2 / full_count)),
         "bad_host": (load_mix(arguments.scale, 2 * full_count), partial(steal_time, 0.3)),
         "sessions": (load_logins(1200), None),

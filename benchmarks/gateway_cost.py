@@ -15,11 +15,20 @@ from scenario_runs import SampledRun, load_scenario
 
 FRAMES_PER_SECOND = 60
 # The ends' CPU time is for each frame, and includes the lab's encoder and records.
-HEADER = ["load", "cores", "MB", "shown Mbps", "fps", "p99 ms", "share error %", "desktop µs", "client µs", "broken"]
+HEADER = ["load", "cores", "MB", "shown Mbps", "fps", "p99 ms", "share error %", "desktop µs", "client µs"]
+HEADER += ["wire per payload", "broken"]
 
 
 def load_light(session_count: int) -> dict[str, Any]:
     return load_scenario("idle", session_count, max_sessions=session_count)
+
+
+def load_agents(session_count: int) -> dict[str, Any]:
+    """Return call-center sessions without a cursor, with a warm-up that covers the probes of their links."""
+    scenario = load_light(session_count)
+    scenario.update(duration_s=20, warmup_s=6)
+    scenario["groups"][0]["trace"] = scenario["groups"][0]["trace"].replace("idle.csv", "call_center.csv")
+    return scenario
 
 
 def load_two_cores() -> dict[str, Any]:
@@ -38,6 +47,7 @@ def load_agents_in_storm(session_count: int) -> dict[str, Any]:
 
 LOADS: dict[str, Callable[[], dict[str, Any]]] = {
     **{f"light_{count}": partial(load_light, count) for count in (250, 1500, 3000)},
+    "agents_1000": partial(load_agents, 1000),
     "full_gateway": partial(load_scenario, "full_gateway"),
     "two_cores": load_two_cores,
     "agents_5000": partial(load_agents_in_storm, 5000),
@@ -58,7 +68,9 @@ def measure_load(name: str, program: Path) -> list[str]:
         run.read_figure("max_share_error_percent"),
         *(costs_ms.get(role, math.nan) * 1_000 / FRAMES_PER_SECOND for role in ("desktop", "client")),
     ]
-    return [name, f"{run.compute_steady_cores():.3f}", *(f"{value:.1f}" for value in figures), format_violations(run)]
+    wire_ratio = run.get_figure(scenario["groups"][0]["name"], "traffic", "wire_per_payload")
+    cells = [f"{run.compute_steady_cores():.3f}", *(f"{value:.1f}" for value in figures), f"{wire_ratio:.2f}"]
+    return [name, *cells, format_violations(run)]
 
 
 def main() -> None:
