@@ -24,6 +24,9 @@ class CpuMeter {
   }
   /// Sets the used fraction of the process's CPU quota, or 0 if it has none.
   void set_quota_utilization(double utilization) { quota_utilization_ = utilization; }
+  /// The quota is in cores, and 0 if there is none.
+  void set_quota(double core_count) { quota_ = core_count; }
+  [[nodiscard]] double get_quota() const { return quota_; }
 
   /// Returns the utilization of the busiest thread or of the quota. `interval` is the time since the previous call.
   [[nodiscard]] double take_utilization(Duration interval) {
@@ -46,6 +49,7 @@ class CpuMeter {
 
   std::vector<Thread> threads_;
   std::atomic<double> quota_utilization_ = 0;
+  std::atomic<double> quota_ = 0;
 };
 
 }  // namespace vuora

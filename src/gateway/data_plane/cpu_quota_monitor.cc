@@ -42,6 +42,7 @@ void monitor_quota(const std::stop_token& stop_token, CpuMeter& meter) {
   std::unique_lock lock(mutex);
   std::condition_variable_any stop_condition;
   std::optional<double> quota = read_cpu_quota();
+  meter.set_quota(quota.value_or(0));
   Timestamp sample_time = get_monotonic_time();
   Timestamp read_time = sample_time;
   Duration cpu_time = read_process_cpu_time();
@@ -55,6 +56,7 @@ void monitor_quota(const std::stop_token& stop_token, CpuMeter& meter) {
       quota = read_cpu_quota();
       read_time = now;
     }
+    meter.set_quota(quota.value_or(0));
     meter.set_quota_utilization(quota ? core_count / (*quota * kUsableQuotaFraction) : 0);
   }
 }

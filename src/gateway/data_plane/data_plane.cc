@@ -64,7 +64,10 @@ std::size_t choose_shard_count(WireRate uplink_rate, std::size_t session_count) 
   return std::min(static_cast<std::size_t>(std::ceil(needed_count)), max_count);
 }
 
-double choose_handshake_core_count() { return std::min(count_available_cores() / 4.0, 2.0); }
+double choose_handshake_core_count() {
+  const double core_count = count_available_cores();
+  return std::min(std::min(core_count, read_cpu_quota().value_or(core_count)) / 4, 2.0);
+}
 
 DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, LedgerSink& ledger)
     : core_(config.core, policy, ledger, get_monotonic_time()) {

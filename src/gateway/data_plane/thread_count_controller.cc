@@ -23,8 +23,9 @@ constexpr Duration kMinStableDuration = 1s;
 
 ThreadCountController::ThreadCountController(std::size_t worker_count, Timestamp now, std::size_t core_count)
     : worker_count_(worker_count),
+      core_count_(core_count),
       max_thread_count_(std::min(worker_count, core_count)),
-      thread_count_(max_thread_count_),
+      thread_count_(max_thread_count_.load()),
       window_start_time_(now),
       window_duration_(kMinWindowDuration),
       busy_durations_(worker_count),
@@ -54,10 +55,20 @@ bool ThreadCountController::report_load(std::size_t thread_index, Duration busy_
   return thread_count_ != previous_count;
 }
 
+bool ThreadCountController::set_quota(double core_count) {
+  const auto worker_count = static_cast<double>(worker_count_);
+  const double workers_per_thread = core_count > 0 ? std::max(std::floor(worker_count / core_count), 1.0) : 1;
+  const auto max_count = std::min(static_cast<std::size_t>(std::ceil(worker_count / workers_per_thread)), core_count_);
+  if (max_count == max_thread_count_) return false;
+  const std::scoped_lock lock(mutex_);
+  max_thread_count_ = max_count;
+  return thread_count_.exchange(std::min(thread_count_.load(), max_count)) > max_count;
+}
+
 void ThreadCountController::increase_count(Timestamp now) {
   std::ranges::fill(overload_start_times_, now);
   if (thread_count_ == max_thread_count_) return;
-  thread_count_ = std::min(2 * thread_count_, max_thread_count_);
+  thread_count_ = std::min(2 * thread_count_, max_thread_count_.load());
   const bool was_stable = now >= decrease_time_ + kMinStableDuration;
   window_duration_ = was_stable ? kMinWindowDuration : std::min(2 * window_duration_, kMaxWindowDuration);
 }

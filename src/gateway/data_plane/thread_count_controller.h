@@ -26,13 +26,17 @@ class ThreadCountController {
   /// Records that one thread has run its workers for `busy_duration` since `start_time`. Returns whether the thread
   /// count has changed.
   bool report_load(std::size_t thread_index, Duration busy_duration, Timestamp start_time, Timestamp now);
+  /// Limits the count to the fewest threads that can use a CPU quota of `core_count`, which is 0 without one. More
+  /// would spend it on waking, and be stopped sooner in each period. Returns whether the thread count has changed.
+  bool set_quota(double core_count);
 
  private:
   void increase_count(Timestamp now);
   void decrease_count(Timestamp now);
 
   std::size_t worker_count_;
-  std::size_t max_thread_count_;
+  std::size_t core_count_;
+  std::atomic<std::size_t> max_thread_count_;
   std::atomic<std::size_t> thread_count_;
   std::mutex mutex_;
   Timestamp decrease_time_ = Timestamp::min();

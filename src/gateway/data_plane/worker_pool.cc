@@ -137,6 +137,7 @@ void WorkerPool::run_thread(std::size_t thread_index) {
     busy_duration += now - start_time;
     uplink_.get_cpu_meter().add_busy_time(thread_index, controller_.scale_to_all_threads(now - start_time));
     if (now - report_time >= ThreadCountController::kReportInterval) {
+      if (controller_.set_quota(uplink_.get_cpu_meter().get_quota())) wake_threads();
       if (controller_.report_load(thread_index, busy_duration, std::exchange(report_time, now), now)) wake_threads();
       if (starvation.record_usage(std::exchange(busy_duration, {}), read_thread_usage()) ||
           (starvation.needs_scheduler_times(now) && starvation.record_scheduler_times(read_scheduler_times(), now))) {

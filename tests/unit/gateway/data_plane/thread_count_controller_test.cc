@@ -44,6 +44,17 @@ TEST_F(ThreadCountControllerTest, PairsItsWorkersWithin20MillisecondsOfAStormAnd
   EXPECT_EQ(apply_load(5.0, 40ms), 7);
 }
 
+TEST_F(ThreadCountControllerTest, UsesTheFewestThreadsThatCanUseAQuota) {
+  EXPECT_TRUE(controller_.set_quota(2));
+  EXPECT_FALSE(controller_.set_quota(2));
+  // With two threads, one would run four of the seven workers, and so limit them to 1.75 cores.
+  EXPECT_EQ(apply_load(7, 1s), 3);
+  for (const auto& [quota, thread_count] : {std::pair{0.5, 1}, {1, 1}, {3.5, 4}, {5, 7}, {1.75, 2}, {0, 7}}) {
+    controller_.set_quota(quota);
+    EXPECT_EQ(apply_load(7, 1s), thread_count) << quota;
+  }
+}
+
 TEST_F(ThreadCountControllerTest, LeavesABusyWorkerAloneOnItsThread) {
   for (int step = 0; step < 100; ++step) ASSERT_EQ(apply_load(0.7, 10ms, 0.8), 7);
 }
