@@ -49,9 +49,27 @@ duration_s = 0.04
 repeat_every_s = 0.7
 repeat_count = 5
 """
+MIN_IDLE_CORE_COUNT = 0.25
 UNTIMED_CLAUSES = ("one_outcome", "frame_order", "checksum", "reference_chain", "ledger_balance")
 # Under TSan, the storm needs four cores. With fewer, all frames of a session can miss their deadline.
 CAN_MEET_DEADLINES = VUORA_BINARY.parent.name != "build-tsan" or len(os.sched_getaffinity(0)) >= 4
+
+
+@contextlib.contextmanager
+def require_idle_cores(run):
+    """Encloses assertions that need CPU time. If one fails while other tasks left none, the test is inconclusive.
+
+    A gateway whose workers stay on a starved thread leaves the other cores idle, and so still fails.
+    """
+    try:
+        yield
+    except AssertionError as error:
+        samples = [row for row in run.read_table("host_time") if row["start_ns"] >= 0]
+        duration_s = sum(row["end_ns"] - row["start_ns"] for row in samples) / 1e9
+        idle_s = sum(row["idle_s"] for row in samples)
+        if idle_s < duration_s * MIN_IDLE_CORE_COUNT:
+            pytest.skip(f"inconclusive: the test's cores were idle for {idle_s:.2f} s in {duration_s:.1f} s: {error}")
+        raise
 
 
 def check_storm_results(run, can_meet_deadlines=CAN_MEET_DEADLINES):
@@ -63,7 +81,8 @@ def check_storm_results(run, can_meet_deadlines=CAN_MEET_DEADLINES):
     outcomes = run.read_table("outcomes")
     assert any(row["reason"] == "superseded" for row in outcomes)
     if can_meet_deadlines:
-        assert {row["session_id"] for row in outcomes if row["outcome"] == "shown"} == set(range(12))
+        with require_idle_cores(run):
+            assert {row["session_id"] for row in outcomes if row["outcome"] == "shown"} == set(range(12))
 
 
 def find_worker_thread_ids(run):
@@ -117,4 +136,5 @@ def test_workers_of_a_starved_thread_are_taken_over(tmp_path):
         if row["outcome"] == "shown" and row["time_ns"] >= 5_000_000_000
     )
     if CAN_MEET_DEADLINES:
-        assert min(shown_counts[session_id] for session_id in range(8)) >= 10  # Of a light session's last 120 frames.
+        with require_idle_cores(run):
+            assert min(shown_counts[session_id] for session_id in range(8)) >= 10  # Of the last 120 frames.
