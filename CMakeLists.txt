@@ -8,7 +8,7 @@ option(VUORA_BUILD_BENCHMARKS "Build the peers and experiments, which need libsr
 option(VUORA_LIBRARY_ONLY "Build only libvuora, which needs no server or media library" ${is_subproject})
 # It removes 15% of the gateway's instructions. It is off here because it adds a CPU minute to each link of the gateway,
 # and scripts/setup turns it on; see journal/link-time-optimization.md.
-option(VUORA_LTO "Link the gateway and libvuora with GCC's link-time optimization" OFF)
+option(VUORA_LTO "Link the gateway, the lab and libvuora with GCC's link-time optimization" OFF)
 set(VUORA_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
 include(cmake/compiler.cmake)

@@ -1,7 +1,7 @@
 # Slowing down in proportion when CPU time is short
 
-**The target, 40% of the bytes with half of the CPU time, is met in the simulator and missed with real processes.** See
-[Why a low share saved nothing](#why-a-low-share-saved-nothing).
+**The target, 40% of the bytes with half of the CPU time, is met in the simulator and only in some real runs. The shares break at the start of a
+load.** See [the last measurements](#shared-datagrams-a-livelock-and-the-quota).
 
 ## Problem
 
@@ -162,12 +162,53 @@ by quota, 36% with half stolen, and 78% with 30% of twice the cores stolen. The 
 other broken case. Of five runs with 1,200 logins to one core, two kept 58 to 59 fps for about 815 admitted sessions, and three lost most of their smooth seconds or a third of them
 while the machine was loaded. So the earlier session limit is not shown to help.
 
+## Shared datagrams, a livelock and the quota
+
+**Shared datagrams.** In a shortage a light flow's cursor already waited for its frame, but took a datagram of its own on both hops. It now travels in the
+frame's header to the gateway. There, urgent messages of up to 255 bytes follow a frame that fits one datagram, if the path has no loss and
+carries that datagram in 150 µs. The mix on one simulated core, one run each:
+
+| Fraction of the mix | Shown, %: before; after | Share error, % | Ingest datagrams; message datagrams to clients, in thousands a second |
+| --- | --- | --- | --- |
+| 0.4 | 67; 84 | 4.8; 4.8 | |
+| 0.45 | 32; 64 | 11.2; 8.4 | 28.6 to 19.9; 16.3 to 10.8 |
+| 0.5 | 28; 32 | 49; 8.6 | 31.6 to 22.5; 18.1 to 11.6 |
+
+So a core carries an eighth more for the same result. The step from 64 to 32% is the storm's: under a share of 10 Mbps its keyframes no longer fit. The new run at 0.4
+broke `gateway_rate` in 7 windows, from the storm's first second.
+
+**The livelock.** With 0.7 of the mix on one simulated core, the gateway sent 0.2 of its 1.7 Gbps for 2.5 s. Reading took the core, frames expired, and their
+notices, grants and keyframes added input, while the share fell with its low gain. It now falls by 30% in each update while the gateway is saturated and sends under half of the heavy
+flows' shares. That state then lasts 0.5 s, and 1,696 windows break in place of 28,641. A trigger on the wait in the streams changed nothing, because
+that wait stayed under 25 ms. From 0.8 of the mix on, the gateway does not recover. With the whole mix, 14,000 frames a second came with 36,000 datagrams to desktops and 29,000 messages to clients.
+
+**The quota.** Eight threads on a quota of two cores spent it on waking, and were stopped sooner in each period. The thread count now follows the quota.
+Real processes on a 32-core EPYC VM, where the mix takes 4.0 cores and shows 8,755 Mbps:
+
+| Case | Shown, % | Light fps | Light p99, ms | Share error, % | Cases of `session_start` |
+| --- | --- | --- | --- | --- | --- |
+| Quota of 2 cores, eight threads | 19, 19, 19 | 15, 36, 37 | 83, 39, 37 | 50, 33, 34 | 66, 6, 102 |
+| **The same, two threads** | 26, 27, 31 | 60, 60, 60 | 5.4, 6.5, 4.5 | 23, 41, 13 | 22, 25, 0 |
+| Eight threads that pause to spread the quota over its period; not kept | 18, 18 | 27, 16 | 39, 60 | 72, 73 | 152, 33 |
+| Two cores | 57, 31 | 60, 60 | 5.1, 6.3 | 47, 58 | 0, 0 |
+| Half of four cores stolen, in gaps of up to 15 ms | 13, 15 | 16, 16 | 114, 89 | 125, 157 | 47, 32 |
+
+The first two rows alternated. The others are of an earlier build, without the livelock's rule. **Wrong guess:** that the kernel's long stops were the
+quota's harm. With stolen time the gateway uses 1.5 of the 2 cores that remain, and about 100 threads a run are [suspended](starved-threads.md) and probe.
+
+With two cores or two threads, **every broken window starts before second 4**, in the wave of logins or at the storm's start. The shares then hold. In the simulator,
+the two worst flows had been sent all that they offered before the storm, and the same as the others in it. While the pacing rate is lowered, the checker's
+ideal server has only the capacity that the gateway sent, so it seems never to drain a backlog that the gateway has shed. That would explain errors of
+about 30% in the windows across the storm's start, but not those of 11% in it, nor the logins'. So the checker is unchanged. Not batching fixed encoders raised the errors.
+
+Of 1,000 agents that logged in to one simulated core over 8 s, 339 were admitted and kept 60 fps at a p99 of 1.0 ms. The others reported `fleet_full`.
+
 ## Open
 
 - Shares are off by over 10% in the windows in which the share changes steeply, as when all sessions start together.
 - Under 10 Mbps the storm shows nothing, and it is 42% of the bytes. Its share is still sent, and each 300 KB keyframe read for it.
-- Cursors are a third of the messages in a shortage. They could travel in their frame's datagram.
-- `check` exempts a refused login only at `max_sessions`, so a run in which a gateway is full by its CPU time fails `session_start`.
+- `check` exempts a refused login only at `max_sessions`, so a run in which a gateway is full by its CPU time fails `session_start`. An exemption
+  would have to trust the gateway's own measure.
 
 ## Rules beside the share
 

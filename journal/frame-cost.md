@@ -93,6 +93,49 @@ One saturated core of the Xeon carried 0.4 to 0.6 of the full mix, which is twic
 
 5,000 call-center sessions beside the storm took 9.6 cores in one run, and showed 32 fps. The rig was late, so it was invalid.
 
+## Fewer datagrams, and less memory
+
+98e82c0a against 6fcee3d3's changes, in three alternating runs on a 32-core EPYC VM. **The CPU targets are still missed.** The
+light sessions have no cursor, so their gain is that of [linking the lab as the product is linked](link-time-optimization.md).
+
+| Load | Cores at 98e82c0a | Now | Ratio of the medians | MB at 98e82c0a | Now | Light p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,500 light sessions | 1.66, 1.79, 1.82 | 1.58, 1.68, 1.72 | 0.94 | 315, 321, 355 | **182, 182, 183** | 3.3 for both |
+| `full_gateway.toml` | 4.01, 4.15, 4.10 | 4.00, 3.89, 3.87 | 0.95 | 441, 408, 440 | **342, 338, 341** | 2.5 for both |
+
+The last of the new full runs broke `fair_share` in 8 windows, by up to 14.8%. The other five had errors of 7.5 to 9.8%. I did not trace it.
+
+**Memory.** A light session's live state is about 45 KB. The rest was each worker's buffer pool, which kept up to 64 MB of the logins' keyframes
+for good. A worker now frees the buffers that it has not used for 3 to 6 s, one keyframe every 10 ms, and keeps 2 MB. It discards their pages itself,
+because the allocator would keep them, and `malloc_trim` holds its locks for all of the heap. The peak during the logins is unchanged.
+
+**Packets.** Each second, for one session on a real gateway. The first column is `packet_count.py`'s, with a standby. The second is from
+temporary counters, for 250 of `full_gateway.toml`'s agents, and counts a segmented send as one.
+
+| Kind | `idle.csv` | `call_center.csv`, a 60 Hz cursor and 10 Hz input | Why it stays |
+| --- | --- | --- | --- |
+| Frames: read; sent | 70; 67 | 82; 61 | |
+| Cursors, read | 0 | 60 | A cursor may not wait for a frame. |
+| Cursors, echoes and input acknowledgments, sent | 4.9 | 67, now 64 | The same. Only those of the same tick share a frame's datagram. |
+| Input and its acknowledgments, on the desktop's side | 0 | 10 each way | |
+| Reports | 17 | 22 | They replicate the ledger's counts within promise 4's 100 ms, and reveal a NAT rebinding. |
+| Updates to the desktop, with ingest's acknowledgments | 7.6 | 8 | They are the echoes that detect a dead gateway. |
+| Padding; TCP keepalives | 3.7; 3.8 | 1 to 4; not counted | See [Wire bytes](#wire-bytes). |
+
+So frames are 137 of an idle session's 174 packets. Removing all others would save a fifth of the packets, where the target needs a quarter of
+the time to go. One report for five frames in place of four would save about 3% of the time, by the profile, and leave a client at a round trip of 20 ms
+almost no margin in the replication window. Shared datagrams pay only [in a shortage](cpu-shortage.md#shared-datagrams-a-livelock-and-the-quota), where cursors wait anyway.
+
+**Heavy flows.** In a profile of 0.3 of the full mix on a Xeon, the bytes take 30%: AES-GCM 10, the kernel's two copies and its zeroed pages 10, our copy
+of each record 7, and more in cache misses. TCP's acknowledgments take 4. Reading a record straight into its buffer would move those misses to the kernel's
+copy, so I did not build it. The larger part is waking: eight threads take 4.0 cores for 9.6 Gbps at half utilization, while two saturated cores
+carried 7.8 Gbps in their best second. [Fewer threads](#after-datagram-ingest) pay with the light p99, which ranks first. The TLS proxy has the same
+copies and cipher, and no reports, pacing or ledger, which is why twice its payload for each core is out of reach on loopback.
+
+**AF_XDP is not built.** In a bare relay on veth it lowered a light frame from 5.7 to 3.5 µs, and raised a heavy one from 29 to 36. A light frame takes
+the gateway about 12 µs on such a Xeon, so the ratio to 779f3ced would go from about 0.64 to 0.52 at best, and the full gateway's would not fall. It needs
+`CAP_BPF`, `CAP_NET_RAW` and its own neighbour lookup, and bypasses the host's firewall.
+
 ## Counting
 
 `benchmarks/frame_cost.py` runs 100 sessions of `idle.csv` for one second in the simulator, under callgrind. It assigns each
@@ -181,6 +224,9 @@ Twice `full_gateway.toml`, with the default relay, carried 19.1 Gbps on 8 cores.
 the train of padding that verifies the link's rate every 2 s, whenever timing is too noisy for a small frame to do so.
 Trains of half the size give 1.22. But of 16 sessions whose link fell from 100 to 70 Mbps, some then missed the fall, and broke
 promise 3's burst bound 17 times, against none. So the trains stay. Even headers of 10 bytes less would gain only 0.01.
+
+At 98e82c0a the simulator gives 1.14 and 1.27, so **the target of 1.2 holds only without jitter.** Large frames could replace part of a train. But the trace
+has one frame over 16 KB in 3.3 s, against a train of 25 KB every 2 s, so I estimate 1.24 and did not build it.
 
 ## Not done
 

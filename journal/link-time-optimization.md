@@ -10,3 +10,6 @@ ran [15% fewer instructions and took 1 to 6% less time](frame-cost.md). Each lin
 | **Objects with both forms, and `-flto` only in the links of `vuora` and `libvuora`** | Chosen. Every other target links the machine code, with `-fno-lto`. |
 
 `scripts/setup` sets `VUORA_LTO` in a new build directory, and the packages come from that directory. The sanitizer and cross builds do not use it.
+
+`vuora-lab` has that link too, because every benchmark runs the gateway inside it. Until then, the published figures were those of a
+gateway without the optimization. So its [gain](frame-cost.md#fewer-datagrams-and-less-memory) is the rig's, and no gain of the packaged program.

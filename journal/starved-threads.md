@@ -43,3 +43,10 @@ gateway ran out of threads. It shed 16.5% of its frames on a quiet 32-core VM, w
 
 **Wrong guesses:** that the CPU limiter took the stall for a shortage, that its 2 ms tick lost link time, and that the uplink's estimate fell.
 The simulator has no threads, and passed.
+
+## The test on a host without idle cores
+
+The takeover test failed once under ASan, on cores that other jobs were using: no storm session showed a frame. With ten copies on six cores, eight failed. In one, the gateway sent 14 of 38 Mbps,
+and an 80 KB keyframe took longer than its deadline. With priority on its cores, each storm session shows 136 to 156 frames, on two cores as on four. The stall
+monitor misses such a host, because its short sleeps still end in time. So a failure is now inconclusive if under a quarter of a core was idle. The
+defects that the test guards against leave the other threads asleep.
