@@ -225,7 +225,7 @@ the train of padding that verifies the link's rate every 2 s, whenever timing is
 Trains of half the size give 1.22. But of 16 sessions whose link fell from 100 to 70 Mbps, some then missed the fall, and broke
 promise 3's burst bound 17 times, against none. So the trains stay. Even headers of 10 bytes less would gain only 0.01.
 
-At 98e82c0a the simulator gives 1.14 and 1.27, so **the target of 1.2 holds only without jitter.** Large frames could replace part of a train. But the trace
+At 98e82c0a the simulator gives 1.14 and 1.27, and one real run of 200 sessions on a busy host gave 1.23. So **the target of 1.2 holds only without jitter.** Large frames could replace part of a train. But the trace
 has one frame over 16 KB in 3.3 s, against a train of 25 KB every 2 s, so I estimate 1.24 and did not build it.
 
 ## Not done

@@ -66,7 +66,7 @@ def require_idle_cores(run):
     except AssertionError as error:
         samples = [row for row in run.read_table("host_time") if row["start_ns"] >= 0]
         duration_s = sum(row["end_ns"] - row["start_ns"] for row in samples) / 1e9
-        idle_s = sum(row["idle_s"] for row in samples)
+        idle_s = sum(float(row["idle_s"]) for row in samples)
         if idle_s < duration_s * MIN_IDLE_CORE_COUNT:
             pytest.skip(f"inconclusive: the test's cores were idle for {idle_s:.2f} s in {duration_s:.1f} s: {error}")
         raise
