@@ -99,3 +99,8 @@ A heavy session still freezes once, at the start of the loss. It has sent few da
 | Loss has stalled the stream, and a datagram was lost within 2 s | All in datagrams, 48 at a time, because TCP's timeouts would freeze the picture |
 | The stream answers a probe and the datagrams do not, as behind a firewall, another source address or an MTU too small for 1,200 bytes | On the stream, until a datagram is answered |
 | The gateway's socket overflowed within 1 s, or the gateway asks for batches | On the stream |
+
+## The bottleneck of a stalled stream
+
+`desktop_link` rested on the delay of heartbeats, which now pass a stalled stream in datagrams. With 35% loss of the desktop's TCP segments, status said `encoder` in 14 and 15 of 20 seconds, while a third of the frames
+were lost. A second now also counts as `desktop_link` if frames expired, nothing else explains that, and the connection has just lost or delayed a packet. An expiry alone would blame the link for a slow encoder.

@@ -63,3 +63,9 @@ The simulator charges the desktops no CPU time. With real processes on 3 cores, 
 
 Earlier real runs on the same VM, while other work filled its cores, said little. With 30 agents, the p99 was 12 to 17 ms without observers and 5 to 32 ms with
 them. One run without them broke promise 3, and one with them was invalid for a late rig. With 50 agents, one pair gave 5.6 and 23 ms.
+
+## A vanished owner of the input
+
+The user's input was discarded until the observer's 3 s of absence, or the input stream's 5 s timeout. A timer on the last contact cannot be short: on a static screen, heartbeats and updates are each 500 ms apart,
+and a failover would take the input from a trainer that is present. So the desktop acts on evidence from a gateway that answers: an update that reports 750 ms of the observer's silence beyond its round trip, or 750 ms without the
+observer on any epoch. On the virtual clock, the user has the input within 1 s in all 22 cases of a killed or silent trainer, with a moving or a static screen, and a trainer keeps it across a gateway's silent death.
