@@ -23,6 +23,11 @@ class RawEndpoint {
     records_.flush_output();
   }
 
+  void send_client_message(const ClientToGateway& message) {
+    records_.queue_message(encoder_.encode_message(message), {});
+    records_.flush_output();
+  }
+
   /// Reads once, and returns whether the gateway has closed the connection.
   bool poll_close() {
     records_.receive_records(buffer_, [&](const StreamRecord& record) {

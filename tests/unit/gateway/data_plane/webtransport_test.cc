@@ -66,6 +66,8 @@ struct BrowserPeer {
   /// Returns whether the gateway has answered over `quic`.
   bool bind_connection(QuicPeer& quic) {
     return wait_until([&] {
+      // A gateway stops sending once a datagram's count has had no receipt for kMaxUnreplicatedAge.
+      stream.send_client_message(CheckpointReceipt{std::numeric_limits<std::int64_t>::max()});
       quic.exchange_packets(quic.client.received_datagrams.empty() ? seal_datagram() : ByteVector{});
       return !quic.client.received_datagrams.empty();
     });
