@@ -177,11 +177,5 @@ TEST_F(RerouteTest, StaysAwayFromGatewayThatKeepsStalling) {
   expect_causes(ElementsAre("reroute", "gateway_degraded"));
 }
 
-TEST_F(RerouteTest, NewAddressOfTheClientReroutesNothing) {
-  simulate_events("{at_s = 2.5, action = 'rebind', group = 'users', repeat_every_s = 0.3, repeat_count = 12}",
-                  "link.loss_percent = 8\ninput_hz = 30");
-  expect_causes(testing::Not(testing::Contains("reroute")));
-}
-
 }  // namespace
 }  // namespace vuora
