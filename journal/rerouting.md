@@ -77,6 +77,19 @@ against 128. Of 500 seeds each with observers and with monitors, 5 and 8 failed,
 | Require three silent probes instead of two, against a policer that passes only the standby's | It costs 15 ms, and seed 2000131004321 still reroutes. |
 | The client had released the suspended gateway as unneeded, in seed 2000131011949 | It was released as failed. The likely cause is one lost heartbeat at a round trip of 550 ms. |
 
+### Open failures
+
+These seeds are expected to fail. Seed 2000131006728 (`resume_keyframe`, at 244 ms on a shared link) is not traced.
+
+| Seed | What happens |
+| --- | --- |
+| 131001882 | The standby is cut off about 10 ms before the session returns, which no endpoint notices. No frame is lost, and no keyframe follows. |
+| 131008632 | A stall hides a longer cut that began before it, so no keyframe follows. |
+| 131003568 | The reason `session_moved` is true, but the session is rerouted after its last frame, so no send row shows that. |
+| 131004734 | A shared link halves as two fixed encoders move. Both flows stay over its rate, and one shows no keyframe in time. |
+| 2000131004321 | On a policed link, only the standby's probes arrive for 100 ms, and the session is rerouted without a fault. |
+| 2000131011949 | The client closes the suspended gateway just before the return, and the picture stops for 2.6 s. |
+
 ## Real processes
 
 [The manual](../docs/failover.md#measured-times) has the main table. The same three runs gave:
