@@ -53,6 +53,7 @@ it was written, so its names and figures may be old; the [manual](../README.md#d
 - [distance-and-heartbeats](distance-and-heartbeats.md): timeouts count from when an echo was due.
 - [gray-failures](gray-failures.md): a gateway pools its sessions' evidence, and reports itself as degraded.
 - [sequential-loss-tests](sequential-loss-tests.md): clients compare two gateways' loss with a sequential test.
+- [slow-hosts](slow-hosts.md): short holds count as a gray failure, and queues that look like distance.
 - [rerouting](rerouting.md): an epoch that keeps the decoder's references.
 - [scattered-failover](scattered-failover.md): a kill in a storm, with seven survivors.
 - [fleet-dialling](fleet-dialling.md): a dial budget keeps a fleet from overloading itself.
@@ -155,7 +156,7 @@ it was written, so its names and figures may be old; the [manual](../README.md#d
 - [webrtc-comparison](webrtc-comparison.md): the comparison with Chromium's WebRTC.
 - [fleet-faults](fleet-faults.md): faults of a whole fleet, with real processes.
 - [host-network](host-network.md): what the test VMs' network carries.
-- Runs on many hosts, oldest first: [many-machines](many-machines.md), [fleet-on-many-hosts](fleet-on-many-hosts.md), [twelve-hosts](twelve-hosts.md), [full-size-runs](full-size-runs.md), [slow-hosts](slow-hosts.md).
+- Runs on many hosts, oldest first: [many-machines](many-machines.md), [fleet-on-many-hosts](fleet-on-many-hosts.md), [twelve-hosts](twelve-hosts.md), [full-size-runs](full-size-runs.md).
 
 ## Audits and reviews
 
