@@ -31,6 +31,7 @@ it was written, so its names and figures may be old; the [manual](../README.md#d
 - [unresponsive-flows](unresponsive-flows.md): a feedback loop for encoders that ignore their target.
 - [backlog-regulator](backlog-regulator.md): such a flow follows its arrival rate.
 - [hard-links](hard-links.md): six kinds of link on which users got too little.
+- [failing-seed-causes](failing-seed-causes.md): why seeds fail, logins behind a full queue, and the targets of storms and hard links.
 - [frame-size-limit](frame-size-limit.md): a limit for each frame's size shortens the delay on slow links.
 - [padding-and-frames](padding-and-frames.md): padding must not delay frames.
 - [open-rate-limits](open-rate-limits.md): the limits of rates and freezes that stay open.

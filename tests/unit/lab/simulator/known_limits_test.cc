@@ -4,9 +4,11 @@
 #include <gtest/gtest-spi.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "platform/text/text_file.h"
 #include "support/link_estimates.h"
 #include "support/simulated_run.h"
 
@@ -31,6 +33,32 @@ TEST(KnownLimitsTest, KnownBugDownloadInDeepBufferFreezesPicture) {
     link = { capacity_mbps = 20, delay_ms = 20, queue_ms = 300, cross_traffic_flows = 1 })",
                                            "picture", "worst_freeze_ms");
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(freeze_ms, 2'000), "freeze_ms");
+}
+
+TEST(KnownLimitsTest, KnownBugOverflowsOfADownloadFreezePicture) {
+  const double freeze_ms = simulate_figure(R"(
+    duration_s = 15
+    events = [{ at_s = 4, action = "set_link", group = "agents", cross_traffic_flows = 1 }]
+    [[groups]]
+    name = "agents"
+    session_count = 2
+    trace = "traces/call_center.csv"
+    link = { capacity_mbps = 50, delay_ms = 10, queue_ms = 150 })",
+                                           "picture", "worst_freeze_ms");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(freeze_ms, 250), "freeze_ms");
+}
+
+TEST(KnownLimitsTest, KnownBugSleepingRadioGetsUnderTwoThirdsOfItsRate) {
+  const double shown_mbps = simulate_figure(R"(
+    duration_s = 20
+    warmup_s = 10
+    [[groups]]
+    name = "designers"
+    session_count = 1
+    trace = "traces/designer.csv"
+    link = { capacity_mbps = 100, hold_ms = 90, hold_interval_ms = 102 })",
+                                            "picture", "shown_mbps");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(shown_mbps, 7.3), "shown_mbps");
 }
 
 TEST(KnownLimitsTest, KnownBugJitterHidesCapacityFromLightFlow) {
@@ -79,6 +107,12 @@ TEST(KnownLimitsTest, KnownBugRepeatedLargeKeyframesBreakPromises) {
     failures = run.get_failures();
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(failures, testing::IsEmpty()), ": broken");
+}
+
+TEST(KnownLimitsTest, KnownBugRerouteIntoAStormBreaksFairShare) {
+  const std::string scenario_text = boost::replace_all_copy(read_text_file("scenarios/demo.toml"), "../data/", "");
+  const SimulatedRun run("seed = 12018\n" + scenario_text);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run.get_failures(), testing::IsEmpty()), "fair_share: broken");
 }
 
 /// Without `gateway_core_count`, on an uplink of the 1 Gbps that this gateway sends, the shares hold.
