@@ -108,6 +108,15 @@ TEST(ConnectionHistoryTest, TrafficOfALostEntryKeepsItsMinute) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(minutes.front().totals.sent, make_traffic(100)), "sent");
 }
 
+// The entry does not say when in its minute it was made, so its 21 s may all belong to that minute.
+TEST(ConnectionHistoryTest, KnownBugLostStartOfAConnectionOfUnderAMinuteGoesUnnoticed) {
+  GatewayRecord record = make_closed_record(200);
+  record.bottleneck_seconds[Bottleneck::encoder] = 21;
+  ConnectionHistory history = make_history({make_entry(record, RecordOrigin::handover, kFirstMinute + 1min)});
+  history.add_start_entry();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(history.find_lost_minutes(kFirstMinute + 1min)), "find_lost_minutes");
+}
+
 // Known issue: the network lost the last two datagrams, or the client's last record reached no gateway.
 TEST(ConnectionHistoryTest, LossAtTheEndOfAConnectionHasACause) {
   const LedgerTotals totals =
