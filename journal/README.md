@@ -163,6 +163,7 @@ it was written, so its names and figures may be old; the [manual](../README.md#d
 
 - [audit-promises](audit-promises.md): the first independent audit of the promises.
 - [audit-on-a-kernel-network](audit-on-a-kernel-network.md): an audit that shares no code with the lab.
+- [independent-check](independent-check.md): an audit of the fleet, its API and browsers under zone and database faults.
 - [audit-robustness](audit-robustness.md): bad input, limits and defaults.
 - [outside-assumptions](outside-assumptions.md): the code against its libraries' documentation.
 - [check-review](check-review.md): a review of changed checks.
