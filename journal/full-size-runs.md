@@ -11,7 +11,7 @@
 6. A tenth of Network, on 25 VMs: does detecting short holds help users, or only move more sessions? Why are gateways left that `check` finds healthy?
 7. The full size a fourth time, three runs of each layout: what holds in the release, and what does a lone gateway cost on the same VMs?
 
-The VMs are shared AMD EPYC machines with an MTU of 60,000. Every figure is one run. **No full-size run has passed.**
+The VMs are shared AMD EPYC machines with an MTU of 60,000. Every figure is one run. **No full-size run has passed.** A third of Bytes has, on 6d30e454.
 [The fourth runs](#the-fourth-runs) are the release's, and [slow hosts](slow-hosts.md) answers question 6.
 
 ## The first and second runs
@@ -284,3 +284,98 @@ host in a fleet of 84, a gateway spent 11 ms a second outside its worker. In the
 5. With delay jitter, a link's estimate stays at 25 to 50 Mbps of 100 to 300. One hold of 200 ms left a storm session at 4.5 Mbps, where its keyframes of 150 KB never fit, for 23 s.
    The simulator shows both with `jitter_ms = 60`, `hold_ms = 150` and `hold_interval_ms = 900`. A test of a frozen flow's link has been added since, and a storm session still froze for 10 s.
 6. Sessions return to a recovered gateway only by count. Promise 5 permits that from gateways over 1.1 times the mean, and one empty gateway among 12 or more leaves none that high.
+
+## The fourth runs
+
+Commit 6d30e454, on one cluster of 241 VMs, with Bytes and Network alternating. The services' host has 8 cores. Since the third runs, the product has gained
+the back-off from etcd, the changes for [slow hosts](slow-hosts.md) and rerouting by default. **The hosts were also much quieter,** above all in Bytes, so
+most of its gain may be theirs. No older build ran on this cluster.
+
+A host is slow if it lost over 25% of any 5 s. The figures without slow hosts leave out the sessions that ran on one or had a gateway on one, and are rounded up to 1 ms, or to 5 ms from 60.
+
+| Over all frames | Network 1 | 2 | 3 | Without rerouting | Bytes 1 | 2 | 3 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Valid | No | Yes | No | Yes | No | Yes | Yes |
+| Mean stolen time, %; slow hosts | 9.5; 6 | 9.4; 2 | 9.3; 1 | 9.3; 7 | 2.4; 9 | 1.4; 2 | 1.3; 1 |
+| p99 of all but the storm, ms; without slow hosts | 45; 44 | 50; 41 | 44; 44 | 44; 40 | 19; 11 | 10; 10 | 10; 10 |
+| Worst light group's (Bytes: any but the storm); without slow hosts | 69; 70 | 64; 65 | 72; 75 | 63; 58 | 22; 12 | 11; 11 | 11; 11 |
+| Smooth seconds, %; without a late rig | 99.41; 99.61 | 99.08; 99.76 | 99.40; 99.73 | 99.40; 99.72 | 99.55; 99.98 | 99.98; 99.99 | 99.98; 99.99 |
+| Longest freeze, s; without slow hosts | 4.4; 4.4 | 4.6; 4.6 | 8.6; 8.6 | 3.9; 1.3 | 3.8; 1.2 | 1.0; 1.0 | 1.1; 1.1 |
+| Resume after a kill: median; worst, s | 0.24; 1.3 | 0.21; 2.0 | 0.21; 1.3 | 0.77; 1.3 | 0.13; 1.2 | 0.13; 1.0 | 0.13; 1.1 |
+| Moves as `load` or with no cause, outside the storm, % | 8.8 | 7.7 | 9.2 | 0.4 | 1.1 | 0.07 | 0.18 |
+| Dials for each session | 4.5 | 4.6 | 4.4 | 4.6 | 4.3 | 4.1 | 4.1 |
+| Gateway's CPU time for a session-second, ms | 2.85 | 2.85 | 2.87 | 2.78 | 4.88 | 4.73 | 4.66 |
+| Time to the verdict, s | 19 | 19 | 18 | 19 | 23 | 20 | 21 |
+| Violations: `failover_cause` | 1,182 | 899 | 1,004 | 34 | 3 | 3 | 22 |
+| `resume_time`; `resume_keyframe` | 50; 59 | 0; 12 | 1; 6 | 1; 1 | 0 | 0 | 0; 3 |
+| `fair_share`; `gateway_rate` | 2,702; 16 | 1,818; 0 | 3,221; 22 | 2,067; 1 | 12; 0 | 37; 0 | 0 |
+| `true_reason`; `picture_age` | 856; 1 | 1,614; 14 | 3,500; 236 | 1,000; 4 | 0 | 0 | 0 |
+| `send_deadline`; `show_deadline`; `keyframe_size` | 0 | 0 | 0; 4; 1 | 0; 1; 0 | 0 | 0 | 0 |
+
+Slow hosts made Bytes 1 invalid. Network 1 and 3 were invalid for 47 and 396 bursts that may be due to tunnelled or refused datagrams. No renewal in etcd failed.
+
+**A third of Bytes,** 10,000 sessions on 81 VMs, ran twice at once. One run passed, with a p99 of 12 ms in the worst group but the storm, 99.98% smooth seconds and a longest freeze of 1.2 s.
+The other had the same figures, and failed 5 windows of `fair_share` and 2 cases of `failover_cause`.
+
+### The lone gateway
+
+`fleet_network_lone.toml` ran 16 times and `fleet_bytes_lone.toml` 32 times, beside those two runs. All passed.
+
+| CPU time for a session-second, ms | Lone: median; range | In the fleet | Ratio; target 1.25 |
+| --- | --- | --- | --- |
+| Network | 2.03; 1.9 to 3.1 | 2.85 to 2.87 | 1.41 |
+| Bytes | 3.59; 3.1 to 5.6 | 4.66 to 4.88 | 1.30 to 1.36 |
+
+A fleet's gateway also holds a standby for each session, and has peers and faults. Its hosts lost more time than the lone ones' 2% and 0.2%. The difference was not divided among those.
+
+### Where the time goes
+
+The second run of each, in ms. A frame's times are beyond the one-way delay. A resume ends at a keyframe, and rerouted frames come before that.
+
+| Phase | Network: half | 90% | 99% | Last | Bytes: half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Login, to the client's first datagram | 196 | 228 | 425 | 1,094 | 184 | 218 | 399 | 998 |
+| To the keyframe's capture | 271 | 350 | 650 | 5,380 | 237 | 253 | 298 | 731 |
+| To its last datagram | 9 | 24 | 57 | 193 | 21 | 43 | 47 | 129 |
+| To shown | 31 | 39 | 65 | 179 | 31 | 36 | 97 | 167 |
+| **Whole login** | **515** | **642** | **968** | **6,116** | **475** | **587** | **706** | **1,843** |
+| Limit: a round trip and the keyframe on its link | 60 | 60 | 70 | 111 | 76 | 76 | 111 | 111 |
+| Frame, to the gateway's queue | 2.9 | 15 | 29 | 220 | 0.65 | 1.2 | 4.3 | 191 |
+| In the queue | 0.04 | 0.7 | 5.8 | 201 | 0.01 | 0.05 | 0.55 | 208 |
+| First to last datagram | 0 | 0 | 0.09 | 207 | 0 | 0.04 | 0.8 | 190 |
+| To shown | 2.8 | 11 | 25 | 221 | 1.7 | 3.2 | 5.6 | 161 |
+| **Whole frame** (light in Network; all in Bytes) | **7.1** | **23** | **50** | **Never** | **2.4** | **4.3** | **9.5** | **Never** |
+| Limit: the frame on its link. Network adds 2 for the hosts' round trip | 0.14 | 0.26 | 0.7 | 12 | 1.0 | 2.2 | 4.7 | 51 |
+| Resume after a kill, to the move (732 and 165 sessions) | 13 | 707 | 1,029 | 1,426 | 8 | 15 | 17 | 981 |
+| **Whole resume** | **214** | **805** | **1,837** | **1,995** | **129** | **196** | **223** | **1,047** |
+| Limit: as for a login | 50 | 60 | 60 | 70 | 50 | 60 | 66 | 69 |
+
+| Hosts' cores over the 60 s, % | Computing | Kernel, mostly sending | Disk | Stolen | Waiting | Packets a second, each way |
+| --- | --- | --- | --- | --- | --- | --- |
+| Network | 11 | 22 | 0 | 9.4 | 58 | 30,000 |
+| Bytes | 12 | 11 | 0 | 1.4 | 75 | 1,600 |
+
+| From the scenario's end, s | Sessions close | Gateways stop | Rig stops; hosts connect | Transfer and ledger | Check and logs |
+| --- | --- | --- | --- | --- | --- |
+| Network | 2.1 | 6.7 | 1.1 | 3.2 | 5.7 |
+| Bytes | 2.1 | 5.4 | 1.5 | 3.2 | 7.9 |
+
+The runner now compares the clocks while the gateways stop, reads the ledger during the transfer, and gathers the logs during the check. Those steps took about 12 s of
+the third runs' 40. Nearly every gateway still uses up its 3 s for the archive.
+
+### Why the last were last
+
+- **Bytes 1:** the three longest freezes were on one host that lost 49%, with both their endpoints and their gateway. No session without a slow host froze for over 1.2 s.
+  The third runs' freezes of 10 s were the same, at 70%. In the other two runs, the last was a killed gateway's session.
+- **Network:** the longest freezes had no slow host. Their endpoints' hosts lost 11 to 12%, like all others, and the records show no cause. They were not traced.
+
+### What stands in the way
+
+| Clause | At fault | Evidence |
+| --- | --- | --- |
+| `failover_cause`, `resume_keyframe` | Rerouting, or the checker | The gateways' logs lack those moves, so they are reroutes, and without rerouting 34 of about 1,000 violations remain. An endpoint probably sees a silence on its own path, and `check` sees only those of a whole gateway. It counts such a reroute and its return as two moves. The median gap is 15 ms. |
+| `fair_share`, `gateway_rate` | Probably the rig | Only the storm's gateway is saturated. In Network it reads nothing for 12 to 16% of the time, and may repay only 4%. |
+| Network's p99 | The rig | The gateway's queue has 5.8 ms of the 50. Lone gateways, whose hosts have two peers and not 22, have a median p99 of 16 ms. |
+| `true_reason`, `show_deadline` | The product, in part | For `late`, see [slow hosts](slow-hosts.md#false-late-reasons). The first cases of two runs were `gateway_failed` and `keyframe_too_large`, which were not traced. |
+| `picture_age` | Not known | 230 sessions of Network 3 froze for over 2 s, without a slow host. |
+| Validity | The rig | One host that loses half of its time for a few seconds makes Bytes invalid. |

@@ -11,7 +11,7 @@ processes, or gives each direction a queue that wanders between 0 and 300 ms. Th
 | Slow part | Before | After |
 | --- | --- | --- |
 | A gateway's network holds packets for 5 to 100 ms, 40% of the time | Its 58 sessions stay for all 19 s | They leave within 3 s |
-| One or two of the endpoints' hosts stop for 60% of the time | No session moves, on those hosts or on others | Not run |
+| One or two of the endpoints' hosts stop for 60% of the time | No session moves, on those hosts or on others | The same |
 | Two of the endpoints' hosts have wandering queues: `send_deadline` | 252 | 0 |
 | The same: `true_reason`; `show_deadline`; longest freeze, s | 230; 90; 8 | 518; 158; 12 |
 
@@ -35,6 +35,8 @@ the samples of 300 seeded paths for which the estimate was over 20 ms late, whic
 Counting 8 or 16 times the variation as queue, in place of 4, lowered the 7% to 6 and 4, and raised the 0.6% to 17 and 64. Only the upper bound,
 without the lower, left the first row 17% early.
 
+At full size, `send_deadline` then held in seven runs of seven, on quieter hosts.
+
 **Open:** a new connection cannot tell a constant queue from distance. And a host that stops between the last reading of the clock and the send call
 makes a datagram late whatever the gateway does.
 
@@ -57,11 +59,13 @@ A tenth of Network on 25 VMs, in one cluster, where a healthy gateway's silences
 | None | 3 | 0 | 36 to 38 | 99.65 to 99.77 |
 | For each worker: the kernel's arrival times, joined with the worker's stalls | 4 | 217 to 520 | 36 to 38 | 99.57 to 99.76 |
 | For each worker: read times | 4 | 286 to 556 | 37 to 40 | 99.39 to 99.77 |
-| **For the whole gateway: read times** | Only at full size | | | |
+| **For the whole gateway: read times** | Only at full size | 398 to 772 of 30,000 | | |
 
 **Wrong guess, twice:** that a worker's silences are the gateway's. One gateway was left at 16 to 20% by `check`'s measure, which is permitted but not required. Its p99
 was 88 to 157 ms without the moves, against 31 to 74 on the others. But the moves gained nothing overall, because they loaded the others' tunnels. In two runs of the third row another host
 was really over 30%, and 58 sessions left it after 3 s. Destinations then refused from 16% of holds, which is probably why, so they now accept up to 20%.
+
+At full size, `resume_time` failed 0 to 50 times in Network, from 3,434, but only 2 to 5 gateways had a gray failure or a long stall, against 54.
 
 So on these VMs the measure keeps promise 5 and does not help the p99. A hold that all gateways share, for half a second in two, degrades them all for 10 s, and
 sessions then stay on one that is worse.
