@@ -47,6 +47,7 @@ its cap. The bucket now holds 45 ms while the account is overloaded, and 15 ms o
 
 ## Open
 
+- At commit 98e82c0a, the known issues listed 4 of 400 scenarios with accounts as breaking the share.
 - Most of those failures are fixed encoders at 4 to 7 Mbps in a second with a 40 ms stall, at 10 to 16%. An error of the account adds to
   that of the flow.
 - Keyframes borrow only within their account, so an account of one session gains nothing from whole-frame scheduling.

@@ -72,3 +72,19 @@ agent runs no decoder on a client's bytes.
 - xterm hides the pointer with a blank cursor whose hotspot lies outside it. SDL refused it, and the wrong shape stayed.
 - The sender never sent the cursor's position, although the format was documented.
 - The benchmark first counted 11 fps for every build, because the video's frame counter was transparent and the probe read noise.
+
+## Beside TigerVNC
+
+`scripts/benchmark desktop` types 100 keys into an xterm, and times each until the viewer's screen shows it. Both systems stream the same 720p display
+and draw without a GPU. Shaped links have a 40 ms round trip. Figures are the ranges of three alternating runs of commit e358a0e5 on 4 cores of an EPYC VM.
+
+| Median; 95th percentile, ms | `vuora-media` | TigerVNC 1.12 |
+| --- | --- | --- |
+| Loopback | 5.8-5.9; 6.9-7.8 | 9.6-9.9; 10.2-10.6 |
+| The same at 1080p | 8.0-8.5; 10.0-10.3 | 9.8-9.9; 10.2-10.4 |
+| 50 Mbps, with no or 2% loss | 46; 47-48 | 50-51; 51 |
+| 10 Mbps beside a 30 fps video | 50; 66-67 | 181-198; 286-288 |
+| The same with 2% loss | 48-50; 67-74 | 208-209; 308-354 |
+
+An idle desktop takes 0.9 to 1.3% of a core, and TigerVNC none. The video keeps 30 fps, against 10 to 13. For 2 s after any input, smaller frames
+cut its 9 Mbps to about 5.
