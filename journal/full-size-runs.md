@@ -360,7 +360,7 @@ The second run of each, in ms. A frame's times are beyond the one-way delay. A r
 | Network | 2.1 | 6.7 | 1.1 | 3.2 | 5.7 |
 | Bytes | 2.1 | 5.4 | 1.5 | 3.2 | 7.9 |
 
-The runner now compares the clocks while the gateways stop, reads the ledger during the transfer, and gathers the logs during the check. Those steps took about 12 s of
+The runner now compares the clocks while the gateways stop, reads the ledger during the transfer, and gathers the logs during the check. Those steps took an estimated 12 s of
 the third runs' 40. Nearly every gateway still uses up its 3 s for the archive.
 
 ### Why the last were last
@@ -374,7 +374,7 @@ the third runs' 40. Nearly every gateway still uses up its 3 s for the archive.
 | Clause | At fault | Evidence |
 | --- | --- | --- |
 | `failover_cause`, `resume_keyframe` | Rerouting, or the checker | The gateways' logs lack those moves, so they are reroutes, and without rerouting 34 of about 1,000 violations remain. An endpoint probably sees a silence on its own path, and `check` sees only those of a whole gateway. It counts such a reroute and its return as two moves. The median gap is 15 ms. |
-| `fair_share`, `gateway_rate` | Probably the rig | Only the storm's gateway is saturated. In Network it reads nothing for 12 to 16% of the time, and may repay only 4%. |
+| `fair_share`, `gateway_rate` | Probably the rig | Only the storm's gateway is saturated. In a tenth of Network it read nothing for 11 to 16% of the time, and may repay only 4%. |
 | Network's p99 | The rig | The gateway's queue has 5.8 ms of the 50. Lone gateways, whose hosts have two peers and not 22, have a median p99 of 16 ms. |
 | `true_reason`, `show_deadline` | The product, in part | For `late`, see [slow hosts](slow-hosts.md#false-late-reasons). The first cases of two runs were `gateway_failed` and `keyframe_too_large`, which were not traced. |
 | `picture_age` | Not known | 230 sessions of Network 3 froze for over 2 s, without a slow host. |
