@@ -222,7 +222,6 @@ def check_events(run: FleetRecord) -> Iterator[Finding]:
     yield judge_cases("move_has_event", cases, cases.event_count > 0)
     cases = activations.reset_index().merge(states[[*key, "label", "time_ns", "group"]], how="left")
     cases["error_ns"] = (cases.time.map(run.convert_time) - cases.time_ns).abs()
-    cases = cases.sort_values("error_ns").drop_duplicates("index")
     # A desktop does not report an activation that is overtaken before its client confirms it.
     is_unreported = cases.label.isna() & cases.session_id.isin(run.ends.user_session_id)
     holds = (
@@ -231,10 +230,17 @@ def check_events(run: FleetRecord) -> Iterator[Finding]:
         & ((cases.type == "start") == (cases.cause == "session_start"))
     )
     holds &= (cases.cause == cases.label.astype(object)) | cases.label.isin(["reroute", "reroute_return"])
-    yield judge_cases("event_is_true", cases, holds | is_unreported)
+    # A reused session id can have several activations with one epoch and gateway.
+    yield judge_cases("event_is_true", cases, (holds | is_unreported).groupby(cases["index"]).transform("any"))
 
     cases = activations.groupby("session_id").last().join(events.groupby("session_id").type.last().rename("last_type"))
-    yield judge_cases("session_has_end", cases, cases.last_type == "end")
+    # A restored archive gets its events in any order.
+    is_restored = len(run.list_faults("old_disk", "empty_disk", targets=("database",))) > 0
+    has_end = cases.index.isin(events.query("type == 'end'").session_id)
+    yield judge_cases("session_has_end", cases, (cases.last_type == "end") | has_end & is_restored)
+    cases = events.query("type == 'end'")
+    positions = activations.reset_index().groupby("connection_id")["index"].min()
+    yield judge_cases("end_follows_start", cases, cases.connection_id.map(positions) < cases.index)
     cases = (
         run.tables["api_events"]
         .query("type == 'end'")

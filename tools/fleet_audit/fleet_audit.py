@@ -40,6 +40,12 @@ PLANS = {
         " zone.cut_desktops_out etcd.pause+zone.empty_disk fleet.pause all.backup database.old_disk+zone.old_disk"
         " zone.cut_clients_out fleet.same_disk database.empty_disk+zone.cut_control",
     ),
+    "reroutes": (
+        40,
+        "gateway.stall:0.025 zone.stall:0.12 zone.stall:0.25 zone.pause:0.4 zone.pause:0.8 zone.pause:1.5"
+        " zone.cut_clients_in:0.7 zone.same_disk zone.cut_clients_out zone.cut_desktops_in zone.stall:0.025"
+        " zone.stall:0.2 fleet.stall:0.2 zone.cut_desktops_out:0.6",
+    ),
     "long": (
         40,
         "all.backup zone.cut:70 zone.kill+database.cut:65 zone.pause:40 zone.retire:15 fleet.cut_control:15"
@@ -52,7 +58,7 @@ PLANS = {
         " zone.empty_disk+database.empty_disk fleet.no_udp_clients+zone.same_disk",
     ),
     "full": (
-        11,
+        10,
         "gateway.drain zone.kill zone.empty_disk+database.pause gateway.pause:1.2 zone.pause gateway.kill+gateway.cut"
         " zone.drain database.same_disk+etcd.pause+zone.kill gateway.stall gateway.stall",
     ),

@@ -48,7 +48,7 @@ class BrowserEnd:
         with host.enter_namespace():
             self.site = SiteServer(site)
             # Chromium inherits this priority. It would otherwise wait behind the other nodes.
-            os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(2))
+            os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(3))
             self.browser = Browser(Path("/run", f"profile{settings['instance']}"), key)
             os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
             self.browser.driver.get(self.site.url)

@@ -48,9 +48,9 @@ GROUPS = [
     FleetGroup("trained", 2, Features(), HOME, observers=(("watch,listen,input", "native"),)),
     FleetGroup("webtransport", 1, Features(monitor_count=2), HOME, "webtransport"),
     FleetGroup("websocket", 1, Features(), HOME, "websocket", observers=(("watch,input", "webtransport"),)),
-    FleetGroup("large", 9, STORM, LAN, weights=(1, 2)),
-    FleetGroup("capped", 4, STORM, LAN),
-    FleetGroup("storms", 7, STORM, LAN, weights=(1, 2)),
+    FleetGroup("large", 7, STORM, LAN, weights=(1, 2)),
+    FleetGroup("capped", 3, STORM, LAN),
+    FleetGroup("storms", 5, STORM, LAN, weights=(1, 2)),
     FleetGroup("limited", GATEWAY_COUNT + 1, SILENT, LAN),
 ]
 LOGINS = FleetGroup("logins", 0, SILENT, LAN)

@@ -16,6 +16,9 @@ FLEET_RETURN_S = 12
 # docs/known-issues.md: an observer can wait this long for a keyframe.
 OBSERVER_KEYFRAME_NS = 4 * SECOND
 PLANNED_CAUSES = ["drain", "overload", "rebalance", "count"]
+REROUTE_CAUSES = ["reroute", "reroute_return"]
+MAX_REROUTE_NS = 5 * SECOND
+TOLERATED_STALL_NS = 40 * MILLISECOND
 STORM_GROUPS = [group.name for group in GROUPS if group.features == STORM]
 WINDOW_STEP_NS = 250 * MILLISECOND
 
@@ -50,11 +53,13 @@ def list_resumptions(run: FleetRecord) -> pd.DataFrame:
         instances = states.query(f"value == {ACTIVE} and gateway == {fault.gateway}").instance
         later = keyframes[(keyframes.time_ns > fault.begin_ns) & (keyframes.gateway != fault.gateway)]
         cases = monitors[monitors.instance.isin(instances)].assign(step=fault.step, begin_ns=fault.begin_ns)
-        tables.append(
-            cases.join(
-                later.groupby(["instance", "monitor"]).time_ns.min().rename("end_ns"), on=["instance", "monitor"]
-            )
+        cases = cases.join(
+            later.groupby(["instance", "monitor"]).time_ns.min().rename("end_ns"), on=["instance", "monitor"]
         )
+        # A session that has not left when a short fault ends resumes with its next frame.
+        shown = run.shown[run.shown.time_ns > fault.end_ns].groupby("instance").first()
+        stays = shown[shown.epoch == states.set_index("instance").epoch.reindex(shown.index)]
+        tables.append(cases.assign(end_ns=np.fmin(cases.end_ns, cases.instance.map(stays.time_ns))))
     return pd.concat(tables or [monitors.head(0).assign(step="", begin_ns=0, end_ns=0)], ignore_index=True)
 
 
@@ -93,9 +98,7 @@ def check_moves(run: FleetRecord) -> Iterator[Finding]:
     is_drained = run.find_faults(moves, run.list_faults("drain"), 0, by_gateway=True)
     has_failed = run.find_faults(moves, run.list_outages(), 3, by_gateway=True)
     has_failed |= run.find_faults(moves, run.list_major_faults(), FLEET_RETURN_S)
-    is_reroute = (moves.label == "reroute") & run.find_faults(moves, run.list_faults(), 0.3, by_gateway=True)
-    is_reroute |= (moves.label == "reroute_return") & is_reroute.groupby(moves.instance).shift(fill_value=False)
-    holds = moves.label.isin(PLANNED_CAUSES[1:]) | is_drained | has_failed | is_reroute
+    holds = moves.label.isin(PLANNED_CAUSES[1:]) | is_drained | has_failed | moves.label.isin(REROUTE_CAUSES)
     yield judge_cases(
         "move_has_cause", moves, holds, run.find_machine_faults(moves.time_ns - 3 * SECOND, moves.time_ns)
     )
@@ -109,6 +112,23 @@ def check_moves(run: FleetRecord) -> Iterator[Finding]:
     pairs = pairs[(pairs.time_ns_lost - pairs.time_ns).between(0, 400 * MILLISECOND)]
     cases = drains.join(pairs.value_counts(["instance", "time_ns"]).rename("lost_count"), on=["instance", "time_ns"])
     yield judge_cases("drain_loses_nothing", cases, cases.lost_count.isna())
+
+
+def check_reroutes(run: FleetRecord) -> Iterator[Finding]:
+    activations = list_activations(run).query("role == 'desktop'")
+    activations = activations.join(activations.groupby("instance")[["label", "gateway"]].shift(-1).add_prefix("next_"))
+    reroutes = activations.query("label == 'reroute'")
+    cases = mark_instants(reroutes.assign(gateway=reroutes.previous))
+    faults = run.list_faults().query(f"end_ns - begin_ns > {TOLERATED_STALL_NS} and action != 'cut_control'")
+    has_stalled = run.measure_stalls(cases.time_ns - SECOND, cases.time_ns) > TOLERATED_STALL_NS
+    yield judge_cases("reroute_has_cause", cases, run.find_faults(cases, faults, 0.6, by_gateway=True), has_stalled)
+
+    stalls = run.list_faults("stall", "backup").drop(run.list_outages().index, errors="ignore")
+    cases = reroutes[run.find_faults(cases, stalls, 0.6, by_gateway=True)]
+    cases = cases[cases.stop_ns > cases.begin_ns + MAX_REROUTE_NS]
+    has_returned = (cases.next_label == "reroute_return") & (cases.next_gateway == cases.previous)
+    holds = has_returned & (cases.end_ns - cases.begin_ns <= MAX_REROUTE_NS)
+    yield judge_cases("reroute_returns", cases, holds, run.find_machine_faults(cases.begin_ns, cases.end_ns))
 
 
 def check_slots(run: FleetRecord) -> Iterator[Finding]:
@@ -211,7 +231,9 @@ def check_rates(run: FleetRecord) -> Iterator[Finding]:
     cases = flows[flows.group.isin(STORM_GROUPS) & (flows.share_mbps < 0.9 * STORM.video_mbps)]
     yield run.judge_misses("fair_share", cases, ((cases.mbps / cases.share_mbps - 1).abs() - 0.1) * SECOND)
     cases = flows.query("group == 'capped'").groupby(["gateway", "begin_ns"]).mbps.sum().reset_index()
-    yield judge_cases("account_rate", cases, cases.mbps <= 1.02 * ACCOUNTS["capped"]["max_mbps"])
+    # Promise 3 permits a burst of 5 ms and one datagram.
+    excess = cases.mbps / ACCOUNTS["capped"]["max_mbps"] - 1.01
+    yield run.judge_misses("account_rate", cases.assign(end_ns=cases.begin_ns + SECOND), excess * SECOND)
 
 
-CHECKS = [check_pictures, check_moves, check_slots, check_zones, check_rates]
+CHECKS = [check_pictures, check_moves, check_reroutes, check_slots, check_zones, check_rates]

@@ -49,6 +49,7 @@ PLANTED_FAULTS = {
     "loss_reported_once": PlantedFault("notices", "stream == 'frame_lost'", "number", set_to(10**6), 50),
     "reported_loss_is_true": PlantedFault("received", "label == 'superseded'", "label", set_to("shown"), 50),
     "show_deadline": PlantedFault("received", FRAME, "time_ns", add_seconds(0.25)),
+    "age_is_true": PlantedFault("received", FRAME, "value", add_seconds(0.15)),
     "send_deadline": PlantedFault("wire", f"{EARLY} and frame_index > 0", "time_ns", add_seconds(0.25), 20),
     "message_order": PlantedFault("received", f"{AGENT} 'input'", "sequence", lambda value: value - 1),
     "channel_delivery": PlantedFault("received", f"{AGENT} 'channel15'"),
@@ -73,6 +74,8 @@ PLANTED_FAULTS = {
     "drain_loses_nothing": PlantedFault(
         "received", "stream == 'video' and role == 'client'", "label", set_to("shed"), ALL_ROWS
     ),
+    "reroute_has_cause": PlantedFault("notices", "label == 'session_start'", "label", set_to("reroute")),
+    "reroute_returns": PlantedFault("notices", "label == 'reroute_return'", "label", set_to("drain"), ALL_ROWS),
     "gateway_slots": PlantedFault("ends", "max_sessions > 0", "max_sessions", set_to(5), ALL_ROWS),
     "account_slots": PlantedFault("received", f"{EARLY} and group == 'limited'", "gateway", set_to(0), ALL_ROWS),
     "fleet_full_is_true": PlantedFault(
@@ -126,6 +129,7 @@ PLANTED_FAULTS = {
     "move_has_event": PlantedFault("api_events", "account == 'agents' and type == 'start'", row_count=ALL_ROWS),
     "event_is_true": PlantedFault("api_events", "type == 'start'", "account", set_to("storms"), ALL_ROWS),
     "session_has_end": PlantedFault("api_events", "account == 'agents' and type == 'end'", row_count=ALL_ROWS),
+    "end_follows_start": PlantedFault("api_events", "account == 'agents' and type != 'end'", row_count=ALL_ROWS),
     "final_end_is_true": PlantedFault("api_events", "account == 'agents'", "cause", set_to("session_ended"), ALL_ROWS),
     "end_is_true": PlantedFault(
         "api_events", "account == 'agents' and type == 'start'", "type", set_to("end"), ALL_ROWS

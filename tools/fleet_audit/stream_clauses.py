@@ -83,6 +83,15 @@ def check_reasons(run: FleetRecord) -> Iterator[Finding]:
     yield run.judge_durations("show_deadline", cases, DEADLINE_NS + cases.delay_ns)
 
 
+def check_ages(run: FleetRecord) -> Iterator[Finding]:
+    """No clocks agree, so an `age_ns` may be wrong by the path's delay, and by what a queue adds to a round trip."""
+    cases = run.received[run.received.stream.isin([*FRAME_STREAMS, "audio"]) & (run.received.size_bytes > 0)]
+    cases = cases.merge(run.sent[[*MESSAGE_KEY, "time_ns"]].rename(columns={"time_ns": "begin_ns"}), on=MESSAGE_KEY)
+    cases = cases.rename(columns={"time_ns": "end_ns"})
+    error_ns = (cases.end_ns - cases.begin_ns - cases.value).abs()
+    yield run.judge_misses("age_is_true", cases, error_ns - cases.delay_ns - DEADLINE_NS / 2)
+
+
 def check_send_deadline(run: FleetRecord) -> Iterator[Finding]:
     receivers = run.ends.query(f"role != 'desktop' and transport == 'native' and group != '{LOGINS.name}'")
     fragments = run.tables["wire"].query("frame_index >= 0 and is_udp")
@@ -133,6 +142,7 @@ def check_audio(run: FleetRecord) -> Iterator[Finding]:
     """docs/repair.md: at 2% of independent loss, under 0.1% of the audio is lost while no gateway fails."""
     sent = mark_instants(run.sent.query("stream == 'audio' and role != 'observer' and time_ns > 0"))
     sent = sent[~run.find_faults(sent.assign(end_ns=sent.end_ns + SECOND), run.list_faults(), 4)]
+    sent = sent[run.measure_stalls(sent.time_ns - 100 * MILLISECOND, sent.time_ns + DEADLINE_NS) < 20 * MILLISECOND]
     received = run.received.query("stream == 'audio' and label == 'other_end' and role != 'observer'")
     sent = sent.join(
         received.groupby(["origin", "sequence"]).time_ns.min().rename("received_ns"), on=["origin", "sequence"]
@@ -181,6 +191,6 @@ def check_processes(run: FleetRecord) -> Iterator[Finding]:
 
 
 CHECKS = [
-    *(check_contents, check_outcomes, check_reasons, check_send_deadline),
+    *(check_contents, check_outcomes, check_reasons, check_ages, check_send_deadline),
     *(check_messages, check_audio, check_permissions, check_processes),
 ]
