@@ -11,7 +11,7 @@ from ledger_promises import CHALLENGE_WIRE_BYTES, MAX_CHALLENGES_PER_DATAGRAM, S
 from records import MILLISECOND, SECOND, Finding, judge_cases
 
 FLOW_KEY = ["session_id", "gateway"]
-EVENT_KEY = ["connection_id", "type"]
+EVENT_KEY = ["connection_id", "type", "epoch"]
 STATES = ["delivered", "recovered", "dropped", "in_flight"]
 KINDS = ["sent_video", "sent_repair", "sent_probe", "sent_message", "sent_channel", "sent_unclassified"]
 SHOWN_COLUMNS = ["call", "account", "session_id", "epoch", "gateway", "record", "sent_bytes"]
