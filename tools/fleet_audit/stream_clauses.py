@@ -11,6 +11,8 @@ from records import MILLISECOND, SECOND, Finding, judge_cases
 DEADLINE_NS = 250 * MILLISECOND
 # docs/protocol.md shortens a client's deadline of 246 ms by at most 125.
 MIN_LATE_AGE_NS = 121 * MILLISECOND
+# The namespaces add this to a link's configured propagation delay, at most.
+FORWARDING_DELAY_NS = MILLISECOND // 2
 FRAME_STREAMS = ["video", "camera"]
 CHANNELS = ["channel0", "channel15"]
 FRAME_KEY = ["desktop_instance", "stream", "number"]
@@ -80,7 +82,7 @@ def check_reasons(run: FleetRecord) -> Iterator[Finding]:
     yield judge_cases("reported_loss_is_true", cases, cases.shown_ns.isna())
 
     cases = frames.query("label == 'shown'").dropna(subset="begin_ns")
-    yield run.judge_durations("show_deadline", cases, DEADLINE_NS + cases.delay_ns)
+    yield run.judge_durations("show_deadline", cases, DEADLINE_NS + cases.delay_ns + FORWARDING_DELAY_NS)
 
 
 def check_ages(run: FleetRecord) -> Iterator[Finding]:
