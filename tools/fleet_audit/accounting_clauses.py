@@ -116,7 +116,7 @@ def check_sent_bytes(run: FleetRecord) -> Iterator[Finding]:
     cases = wire.compare_answers(ledger, calls).assign(doubt_bytes=0)
     for fault in run.list_faults("kill", *HOST_LOSSES).itertuples():
         recent = wire.datagrams.query(f"gateway == {fault.gateway} and time_ns < {fault.begin_ns + SECOND}")
-        recent = recent[recent.time_ns > recent.time_ns.max() - 100 * MILLISECOND]
+        recent = recent[recent.time_ns > recent.groupby("session_id").time_ns.transform("max") - 100 * MILLISECOND]
         doubts = cases.session_id.map(recent.groupby("session_id").wire_bytes.sum()).fillna(0)
         doubts = doubts.clip(upper=SEND_CALL_LIMIT["wire_bytes"]) if fault.action == "kill" else doubts
         cases["doubt_bytes"] += doubts * (cases.gateway == fault.gateway)

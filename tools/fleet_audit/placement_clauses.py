@@ -20,6 +20,7 @@ REROUTE_CAUSES = ["reroute", "reroute_return"]
 MAX_REROUTE_NS = 5 * SECOND
 TOLERATED_STALL_NS = 40 * MILLISECOND
 STORM_GROUPS = [group.name for group in GROUPS if group.features == STORM]
+MAX_HEARTBEAT_BYTES = 500
 WINDOW_STEP_NS = 250 * MILLISECOND
 
 
@@ -209,15 +210,19 @@ def check_rates(run: FleetRecord) -> Iterator[Finding]:
         for step in range(4, run.idle_ns // WINDOW_STEP_NS - 1, 3)
         for gateway in range(GATEWAY_COUNT)
     ).set_axis(["step", "gateway", "begin_ns", "end_ns"], axis=1)
-    is_faulty = run.find_faults(windows, run.list_faults(*FAILURES, "drain", "stall"), 1, by_gateway=True)
-    is_faulty |= run.find_faults(windows, run.list_faults(*GRAY_FAILURES), 10, by_gateway=True)
+    faults = run.list_faults(*FAILURES, *GRAY_FAILURES, "drain", "stall")
+    is_faulty = run.find_faults(windows, faults, 1, by_gateway=True)
+    # The capture has only the first datagram of each of a native tunnel's segments, and none of a WebSocket's.
+    segments = wire[~wire.is_udp & (wire.wire_bytes > MAX_HEARTBEAT_BYTES)]
+    segments = segments[["gateway"]].assign(step=segments.time_ns // WINDOW_STEP_NS).drop_duplicates()
+    tunnels = segments.assign(begin_ns=segments.step * WINDOW_STEP_NS, end_ns=(segments.step + 1) * WINDOW_STEP_NS)
+    is_faulty |= run.find_faults(windows, tunnels, 1, by_gateway=True)
     tunnel_instances = run.ends.query("transport == 'websocket'").desktop_instance
     tables = []
     for window in windows[~is_faulty & windows.step.isin(rates.index)].itertuples():
         flows = activations.query(f"gateway == {window.gateway}")
         flows = flows[(flows.begin_ns < window.end_ns) & (flows.end_ns > window.begin_ns - SECOND)]
         is_steady = (flows.begin_ns < window.begin_ns - SECOND) & (flows.end_ns > window.end_ns + WINDOW_STEP_NS)
-        # The capture has only the first datagram of each TCP segment.
         if (
             flows.empty
             or not is_steady[flows.group != LOGINS.name].all()

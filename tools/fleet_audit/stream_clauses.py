@@ -144,6 +144,8 @@ def check_audio(run: FleetRecord) -> Iterator[Finding]:
     """docs/repair.md: at 2% of independent loss, under 0.1% of the audio is lost while no gateway fails."""
     sent = mark_instants(run.sent.query("stream == 'audio' and role != 'observer' and time_ns > 0"))
     sent = sent[~run.find_faults(sent.assign(end_ns=sent.end_ns + SECOND), run.list_faults(), 4)]
+    # A tunnel hides the loss, which the sender then has to measure again.
+    sent = sent[~run.find_faults(sent, run.list_faults("no_udp_clients"), 10)]
     sent = sent[run.measure_stalls(sent.time_ns - 100 * MILLISECOND, sent.time_ns + DEADLINE_NS) < 20 * MILLISECOND]
     received = run.received.query("stream == 'audio' and label == 'other_end' and role != 'observer'")
     sent = sent.join(
