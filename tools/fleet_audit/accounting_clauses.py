@@ -254,7 +254,7 @@ def check_events(run: FleetRecord) -> Iterator[Finding]:
     # Any other end needs 30 s without a gateway, which a session that lasts has only if it is refused a slot.
     is_lasting = cases.session_id.isin(run.ends[run.ends.key.isna() & (run.ends.group != "limited")].session_id)
     is_lasting &= ~cases.session_id.isin(run.states.query("label == 'fleet_full'").instance.map(run.ends.session_id))
-    cases = cases[is_lasting].join(shown.groupby("session_id").epoch.max().rename("last_epoch"), on="session_id")
+    cases = cases[is_lasting].join(activations.groupby("session_id").epoch.max().rename("last_epoch"), on="session_id")
     has_long_outage = (run.list_faults(targets=("fleet",)).eval("end_ns - begin_ns") > 20 * SECOND).any()
     yield judge_cases(
         "end_is_true", cases, (cases.read_ns > run.idle_ns) & (cases.epoch >= cases.last_epoch) | has_long_outage

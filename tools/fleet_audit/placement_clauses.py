@@ -126,7 +126,8 @@ def check_reroutes(run: FleetRecord) -> Iterator[Finding]:
 
     stalls = run.list_faults("stall", "backup").drop(run.list_outages().index, errors="ignore")
     cases = reroutes[run.find_faults(cases, stalls, 0.6, by_gateway=True)]
-    cases = cases[cases.stop_ns > cases.begin_ns + MAX_REROUTE_NS]
+    # A session that closes in time need not return.
+    cases = cases[cases.next_label.notna() | (cases.end_ns > cases.begin_ns + MAX_REROUTE_NS)]
     has_returned = (cases.next_label == "reroute_return") & (cases.next_gateway == cases.previous)
     holds = has_returned & (cases.end_ns - cases.begin_ns <= MAX_REROUTE_NS)
     yield judge_cases("reroute_returns", cases, holds, run.find_machine_faults(cases.begin_ns, cases.end_ns))
@@ -236,8 +237,8 @@ def check_rates(run: FleetRecord) -> Iterator[Finding]:
     cases = flows[flows.group.isin(STORM_GROUPS) & (flows.share_mbps < 0.9 * STORM.video_mbps)]
     yield run.judge_misses("fair_share", cases, ((cases.mbps / cases.share_mbps - 1).abs() - 0.1) * SECOND)
     cases = flows.query("group == 'capped'").groupby(["gateway", "begin_ns"]).mbps.sum().reset_index()
-    # Promise 3 permits a burst of 5 ms and one datagram.
-    excess = cases.mbps / ACCOUNTS["capped"]["max_mbps"] - 1.01
+    # Promise 3 permits each flow a burst of 5 ms and one datagram.
+    excess = cases.mbps / ACCOUNTS["capped"]["max_mbps"] - 1.02
     yield run.judge_misses("account_rate", cases.assign(end_ns=cases.begin_ns + SECOND), excess * SECOND)
 
 
