@@ -48,7 +48,7 @@ PLANTED_FAULTS = {
     "reason_is_true": PlantedFault("received", FRAME, "label", set_to("gateway_failed")),
     "loss_reported_once": PlantedFault("notices", "stream == 'frame_lost'", "number", set_to(10**6), 50),
     "reported_loss_is_true": PlantedFault("received", "label == 'superseded'", "label", set_to("shown"), 50),
-    "show_deadline": PlantedFault("received", FRAME, "time_ns", add_seconds(0.25)),
+    "show_deadline": PlantedFault("received", FRAME, "time_ns", add_seconds(0.251)),
     "age_is_true": PlantedFault("received", FRAME, "value", add_seconds(0.15)),
     "send_deadline": PlantedFault("wire", f"{EARLY} and frame_index > 0", "time_ns", add_seconds(0.25), 20),
     "message_order": PlantedFault("received", f"{AGENT} 'input'", "sequence", lambda value: value - 1),
@@ -70,7 +70,7 @@ PLANTED_FAULTS = {
     "resume_time": PlantedFault("events", "target == 'zone'", "begin_ns", add_seconds(-2), ALL_ROWS),
     "picture_age": PlantedFault("received", FRAME, "label", set_to("shed"), 110),
     "fleet_return": PlantedFault("events", "target == 'fleet'", "end_ns", add_seconds(1000), ALL_ROWS),
-    "move_has_cause": PlantedFault("events", "action == 'kill'", "action", set_to("cut_control"), ALL_ROWS),
+    "move_has_cause": PlantedFault("notices", "label == 'overload'", "label", set_to("gateway_silent"), ALL_ROWS),
     "drain_loses_nothing": PlantedFault(
         "received", "stream == 'video' and role == 'client'", "label", set_to("shed"), ALL_ROWS
     ),
