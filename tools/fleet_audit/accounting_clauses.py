@@ -8,6 +8,7 @@ import pandas as pd
 
 from fleet_record import ACTIVE, HOST_LOSSES, FleetRecord
 from ledger_promises import CHALLENGE_WIRE_BYTES, MAX_CHALLENGES_PER_DATAGRAM, SEND_CALL_LIMIT
+from placement_clauses import REROUTE_CAUSES
 from records import MILLISECOND, SECOND, Finding, judge_cases
 
 FLOW_KEY = ["session_id", "gateway"]
@@ -216,9 +217,8 @@ def check_events(run: FleetRecord) -> Iterator[Finding]:
     cases = shown.groupby([*key, "instance"]).time_ns.min().reset_index()
     announced = run.tables["api_events"].query("type != 'end'").rename(columns={"gateway_id": "gateway"})
     cases = cases.join(announced.value_counts(key).rename("event_count"), on=key)
-    # A connection that a session returns to after a reroute keeps one record.
     states = run.states.query(f"value == {ACTIVE} and role == 'desktop'").join(run.ends.session_id, on="instance")
-    cases = cases[~cases.session_id.isin(states.query("label == 'reroute'").session_id)]
+    cases = cases.merge(states.loc[~states.label.isin(REROUTE_CAUSES), key].drop_duplicates())
     yield judge_cases("move_has_event", cases, cases.event_count > 0)
     cases = activations.reset_index().merge(states[[*key, "label", "time_ns", "group"]], how="left")
     cases["error_ns"] = (cases.time.map(run.convert_time) - cases.time_ns).abs()
@@ -229,7 +229,7 @@ def check_events(run: FleetRecord) -> Iterator[Finding]:
         & (cases.error_ns < 60 * SECOND)
         & ((cases.type == "start") == (cases.cause == "session_start"))
     )
-    holds &= (cases.cause == cases.label.astype(object)) | cases.label.isin(["reroute", "reroute_return"])
+    holds &= (cases.cause == cases.label.astype(object)) | cases.label.isin(REROUTE_CAUSES)
     # A reused session id can have several activations with one epoch and gateway.
     yield judge_cases("event_is_true", cases, (holds | is_unreported).groupby(cases["index"]).transform("any"))
 
