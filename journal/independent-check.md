@@ -60,12 +60,12 @@ One run of each plan on 6d30e454, on six cores of a 32-core VM whose stalls were
 | --- | --- | --- | --- | --- |
 | `zones` | Zones killed, wiped, paused, cut and drained; the archive restored and wiped | 565,553 | 49; 1.17 | `event_is_true` 9, `standby_zone` 1 |
 | `fleet` | The whole fleet killed, paused and rebooted; one-way cuts | 576,568 | 37; 1.02 | `age_is_true` 14, `fair_share` 1 |
-| `compound` | Two zones at once; loss; no UDP; disks lost with the archive | 416,039 | 26; 1.83 | Eight about the ledger and events, `age_is_true` 50, `fair_share` 1 |
+| `compound` | Two zones at once; loss; no UDP; disks lost with the archive | 416,039 | 26; 1.83 | Seven about the ledger and events, `age_is_true` 50, `fair_share` 1 |
 | `long` | Outages of up to 70 s; a retired zone | 755,327 | 18; 0.54 | None |
 | `full` | Too few slots for the loss of a zone | 448,622 | 64; 1.47 | `fleet_full_is_true` 3 |
 | `reroutes` | Stalls and cuts from 25 ms on | 330,927 | 66; **4.4** | `resume_time` 1, `picture_age` 1, `age_is_true` 3 |
 
-All 5.7 million payloads were intact. No channel block (164,033) or input event (315,674) was lost without a report, and none of 261,784 policy reads was wrong.
+All 5.7 million payloads were intact. No channel block (164,033) or input event of a session without a trainer (315,674) was lost without a report, and none of 261,784 policy reads was wrong.
 Of 253 reroutes, 252 followed a fault or a stall of over 40 ms, and one a stall of the machine. The 39 after a stall of at most 300 ms returned within 5 s. The nine drains of light sessions lost no frame.
 A token's `zone` held for 24 of 24 sessions on a separate idle fleet.
 
