@@ -10,6 +10,8 @@
 5. The full size a third time: what remains once those are fixed?
 6. A tenth of Network, on 25 VMs: does detecting short holds help users, or only move more sessions? Why are gateways left that `check` finds healthy?
 7. The full size a fourth time, three runs of each layout: what holds in the release, and what does a lone gateway cost on the same VMs?
+8. Bytes at full size, three runs: does it pass `check` with `reroutes_on_silence = false` in every group, and nothing else changed?
+   [All three were invalid](#bytes-without-rerouting), so this is open.
 
 The VMs are shared AMD EPYC machines with an MTU of 60,000. Every figure is one run. **No full-size run has passed.** A third of Bytes has, on 6d30e454.
 [The fourth runs](#the-fourth-runs) are the release's, and [slow hosts](slow-hosts.md) answers question 6.
@@ -379,3 +381,30 @@ the third runs' 40. Nearly every gateway still uses up its 3 s for the archive.
 | `true_reason`, `show_deadline` | The product, in part | For `late`, see [slow hosts](slow-hosts.md#false-late-reasons). The first cases of two runs were `gateway_failed` and `keyframe_too_large`, which were not traced. |
 | `picture_age` | Not known | 230 sessions of Network 3 froze for over 2 s, without a slow host. |
 | Validity | The rig | One host that loses half of its time for a few seconds makes Bytes invalid. |
+
+## Bytes without rerouting
+
+**A non-default variant,** for question 8: `fleet_bytes.toml` with `reroutes_on_silence = false` in all five groups. It ran three times on a new cluster of 241 VMs, with the fourth runs'
+layout and host settings. The programs were rebuilt from the sources of 6d30e454, without link-time optimization, and were not compared with the fourth runs' binaries.
+
+| Over all frames | Run 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Valid; exit code | No; 3 | No; 3 | No; 3 |
+| Mean stolen time, %; the worst host's; slow hosts | 2.1; 42; 5 | 1.8; 45; 6 | 2.4; 45; 7 |
+| p99 of the worst group but the storm, ms | 22 | 14 | 63 |
+| Smooth seconds, %; without a late rig | 99.43; 99.98 | 99.63; 99.99 | 98.85; 99.96 |
+| Longest freeze, s | 3.5 | 2.9 | 4.8 |
+| Resume after a kill: median; worst, s | 0.71; 1.7 | 0.74; 1.4 | 0.71; 1.1 |
+| Moves as `load` or with no cause, outside the storm, %; moves as `degraded` | 0.07; 380 | 0.02; 210 | 0.11; 428 |
+| Dials for each session | 4.3 | 4.2 | 4.5 |
+| Violations | 0 | 0 | 0 |
+| Inconclusive cases: `failover_cause` | 13 | 0 | 27 |
+| `resume_time`; `resume_keyframe` | 90; 40 | 82; 41 | 265; 83 |
+| `true_reason`; `picture_age` | 869; 20 | 447; 25 | 1,557; 222 |
+| Others | `flow_burst` 141 | `show_deadline` 2 | `keyframe_size` 1 |
+
+**No run passed, and the question remains open.** Host 140 lost 42 to 45% of every run, and the endpoints of its gateway 140 were late for 20 to 31% of their session-seconds, where 5% is the limit.
+Other gateways exceeded that limit too. Run 1 was also invalid for 141 bursts that may be due to tunnelled or refused datagrams. No host was replaced.
+
+`check` counted no violation, against 3, 3 and 22 of `failover_cause` with rerouting. That suggests that reroutes caused those, but the inconclusive cases are failed cases that `check` could not
+attribute to the product. The median resume after a kill rose from 0.13 s to 0.7 s. No run with rerouting ran on this cluster, so the worse p99 and freezes cannot be divided between the hosts and the variant.
