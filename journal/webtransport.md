@@ -143,4 +143,4 @@ The simulator shows both once the link has `shaper_burst_kb`. Its dips had none,
 | 150 with a bucket and at most 0.1 ms of jitter: mean Mbps; median p99, ms | | 6.96; 32.6 | 7.43; 33.7 |
 
 The random dips fall to 1.5 to 8 Mbps, and their failures are `pacing_rate` and `picture_age`. Of the first 1,500 ordinary and 3,000 difficult
-seeds of the gate, the same 3 and 12 fail before and after.
+seeds of the fault search, the same 3 and 12 fail before and after.
