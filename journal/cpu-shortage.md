@@ -226,3 +226,12 @@ they are done. While a burst of handshakes takes the workers' cores, new session
 Resuming sessions do not.
 
 One 8 s run of the full gateway with audio in every session took 5.1 cores and 410 MB, against 4 cores without it.
+
+## The steps of the share
+
+| Mean share | Effect |
+| --- | --- |
+| Any | The pacing rate is that share for each heavy flow (over 2 Mbps). |
+| 38 to 10 Mbps | Heavy flows' frame rate target falls from 60 to 15. |
+| 10 to 3 Mbps | The share falls slowly, because that saves little. |
+| Under 3 Mbps | The pacing rate stays, and light flows' frame rate target falls to 15. |
