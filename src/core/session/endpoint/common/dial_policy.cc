@@ -84,16 +84,12 @@ Timestamp DialPolicy::get_hold_end_time() const {
   return dial_time_ + delay;
 }
 
-bool DialPolicy::is_awaiting_counterpart(Timestamp now) const {
-  return situation_.count_reached_gateways() > 0 &&
-         now < restart_meeting_end_time_ + (kOverloadDialFactor * situation_.lateness);
-}
-
 bool DialPolicy::is_held(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const {
   if (is_fleet_small()) return false;
   if (payer != Payer::prepaid && now < meeting_end_time_) return true;
   if (has_fleet_restarted(now) && !situation_.has_counterpart) {
-    if (is_awaiting_counterpart(now)) return true;
+    // The other end may still be on its way to the gateway that this one has found.
+    if (situation_.count_reached_gateways() > 0 && now < restart_meeting_end_time_) return true;
     if (entry.rank == 0 && entry.failure_count == 0) return false;
   }
   if (now >= get_hold_end_time()) return false;

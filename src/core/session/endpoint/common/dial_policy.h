@@ -74,8 +74,6 @@ class DialPolicy {
  private:
   /// Returns the time before which another dial would only add to the fleet's load.
   [[nodiscard]] Timestamp get_hold_end_time() const;
-  /// Returns whether the other end may still be on its way to the gateway that this one has found after a restart.
-  [[nodiscard]] bool is_awaiting_counterpart(Timestamp now) const;
   [[nodiscard]] bool is_held(const GatewayRanking::Entry& entry, Payer payer, Timestamp now) const;
   [[nodiscard]] bool is_served() const { return situation_.has_answering_primary && !is_fleet_small(); }
   [[nodiscard]] bool is_served_budget_spent(Timestamp now) const {

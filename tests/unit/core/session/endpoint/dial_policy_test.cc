@@ -48,14 +48,14 @@ class RestartMeetingTest : public testing::Test {
   Timestamp handshake_time_;
 };
 
-TEST_F(RestartMeetingTest, WaitsLongerForALateCounterpartAndDoesNotWalkMeanwhile) {
-  run_overloaded_for(4s);
+TEST_F(RestartMeetingTest, WaitsForTheCounterpartAndDoesNotWalkMeanwhile) {
+  run_overloaded_for(2s);
   EXPECT_FALSE(permits_dial(0, DialPolicy::Payer::needed));
   EXPECT_FALSE(permits_dial(5, DialPolicy::Payer::prepaid));
 }
 
 TEST_F(RestartMeetingTest, ThenDialsOnlyTheTopRankedGatewayDespiteTheOverload) {
-  run_overloaded_for(5s);
+  run_overloaded_for(3s);
   EXPECT_TRUE(permits_dial(0, DialPolicy::Payer::needed));
   EXPECT_FALSE(permits_dial(1, DialPolicy::Payer::needed));
   const auto entries = policy_.get_ranking().get_entries();
