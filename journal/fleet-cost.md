@@ -71,6 +71,17 @@ I first took the database's load for the upload of each minute.
 | The mirror reads only the slots that have changed | Its thread takes a third of the time at rest: 4% of a gateway's, from 11% |
 | Heartbeats slow to 1 s with the fleet's lateness, and ingest probes back off after 500 ms | A starved fleet is offered 64,000 datagrams a second in place of 109,000, with a limit of 3 s. That limit missed promise 5 after a pause of 6 s. |
 
+**The wait of four times the lateness was wrong at a larger size.** With 12,000 sessions on 40 gateways, about a quarter of the ends are out of step, and
+it only delayed them. It is removed. These are three runs each of `--cases restart` on dedicated 32-core VMs; the first two rows alternated.
+
+| Commit | Last picture, s | Sessions over 10 s | Dials |
+| --- | --- | --- | --- |
+| Before these changes, 98e82c0a | 12.9; 11.3; 10.4 | 4,328; 230; 89 | 6.6 to 7.0 |
+| With that wait, 6d30e454 | 12.6; 12.5; 12.7 | 3,253; 2,814; 3,023 | 6.5 to 6.8 |
+| Without it, 1f955e78 | 11.7; 10.9; 9.8 | 456; 534; 0 | 6.4 to 6.5 |
+
+So at this size the meeting rule saves a few dials, and gains no clear time. The ends of the rig are still 1.4 to 2.8 s late.
+
 The rule for backups first applied to small fleets too. Two simulated tests then broke `fair_share`, one of them by holding a slow observer at a third of its
 link. The backups are only a few bytes there, so the estimator probably depends on their timing. That was not traced.
 
